@@ -363,3 +363,45 @@ def test_a_hung_update_hides_no_revocation_or_retirement(
                 line.client.retire_part_type(line.part_type)
             line.wait_until(lambda: station.inspect_part(part).outcome == "not_inspected")
             line.wait_until(lambda: isinstance(paths.get_status().error, expected_error))
+
+
+def test_a_pass_is_checked_on_a_version_that_the_nodes_have_loaded(line, downloads, monkeypatch):
+    def refuse_superseded_version(scorer, patches, query, *arguments):
+        if query.version not in (None, head_version):  # It loads for longer than the check waits.
+            raise errors.UnavailableError(f"version={query.version} is loading")
+        return score_patches(scorer, patches, query, *arguments)
+
+    score_patches = scoring_paths.ClusterScorer.score_patches
+    station, part, receipt = open_with_approved_defect(line, scoring="local")
+    with station:
+        downloads.fault = "hung"
+        wait_for_notice(line, station, line.retract_contribution(receipt))
+        line.publish_vectors(line.sample_patches(10))
+        head_version = line.client.score_patches(line.part_type, part).version
+        monkeypatch.setattr(scoring_paths.ClusterScorer, "score_patches", refuse_superseded_version)
+        assert station.inspect_part(part).outcome == "not_inspected"
+
+
+@pytest.mark.parametrize("scoring", ["cluster", "auto"])
+def test_a_full_disk_prevents_readiness_only_without_a_replica(
+    line, downloads, monkeypatch, scoring
+):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    station, part, _ = open_with_approved_defect(line, scoring=scoring)
+    with station:
+        with monkeypatch.context() as patch:
+            patch.setattr(downloads, "fault", "full")
+            patch.setattr(floor, "write_state_file", fail_write)
+            line.publish_vectors(line.sample_patches(10))
+            if scoring == "auto":
+                line.wait_until(lambda: station._components.paths.get_status().is_blocked)
+                station.wait_until_ready(60)
+            else:
+                with pytest.raises(errors.UnavailableError, match="No space left"):
+                    station.wait_until_ready(10)
+            expected_outcome = "pass" if scoring == "auto" else "not_inspected"
+            assert station.inspect_part(part, timeout_seconds=120).outcome == expected_outcome
+        station.wait_until_ready()
+        assert station.inspect_part(part, timeout_seconds=120).outcome == "pass"

@@ -54,6 +54,16 @@ class VersionFloor:
         self._store_version(version, digest, timeout_seconds)
         return self._raise_value(version, digest)
 
+    def check_storable(self, version: int, timeout_seconds: float | None) -> None:
+        """Raise the disk's error if a verdict could not store `version`. The floor stays."""
+
+        def rewrite_file() -> None:
+            if self._stored_value is not None:
+                write_state_file(self._path, self._stored_value)
+
+        if version > self._get_stored_version():
+            self._writer.run_operation(rewrite_file, timeout_seconds)
+
     def store_ahead(self, version: int, digest: str) -> None:
         """Persist a version that the replica holds durably, without binding running verdicts."""
         if version >= self.version and self.value is not None:

@@ -147,9 +147,11 @@ class Inspector:
             scorer=self.paths.cluster_scorer,
             timeout_seconds=min(_RETRACTION_CHECK_SECONDS, (options.timeout_seconds or 0.0) / 2),
         )
-        version = max(status.head_version or 0, status.retracted_version)
-        try:
-            result = bank.score_patches(part, version=version, top_count=1)
+        try:  # A version that is named may be superseded, and then takes long to load.
+            result = bank.score_patches(part, top_count=1)
+            if result.version < status.retracted_version:
+                version = max(status.head_version or 0, status.retracted_version)
+                result = bank.score_patches(part, version=version, top_count=1)
         except OverloadedError:
             return check_overloaded_pass(verdict, status)
         except UnavailableError:  # A replica bridges an outage.

@@ -9,10 +9,13 @@ from collections.abc import Callable
 import numpy as np
 
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.call_options import CallOptions
+from refbank.protocol.scores import ScoreResult
+from refbank.scoring.scorer import BankScorer
 from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.replica.status import ReplicaStatus, ScoringMode
+from refbank.station.replica.status import ReplicaStatus, ScoringMode, ScoringPath
 
 _POLL_SECONDS = 0.25
 _PROBE_TIMEOUT_SECONDS = 5.0
@@ -36,6 +39,11 @@ def wait_until_ready(
     get_dimension: Callable[[float], int],
     timeout_seconds: float,
 ) -> None:
+    def score_probe(_: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions) -> None:
+        path_bank = dataclasses.replace(bank, scorer=scorer).limit_timeout(options)
+        result = path_bank.score_patches(patch)
+        paths.floor.check_storable(result.version, options.timeout_seconds)
+
     if not timeout_seconds >= 0:
         raise InvalidInputError(f"timeout_seconds={timeout_seconds}; expected at least 0")
     healthy_at = time.monotonic()
@@ -58,9 +66,9 @@ def wait_until_ready(
             if paths.mode == "local" and not paths.has_usable_replica():
                 raise UnavailableError(status.describe_lag(version))
             patch = np.zeros((1, get_dimension(seconds)), np.float32)
-            dataclasses.replace(bank, timeout_seconds=seconds).score_patches(patch)
+            paths.run_on_paths(score_probe, CallOptions("live", time.monotonic() + seconds))
             return
-        except (UnavailableError, NotFoundError) as error:
+        except (UnavailableError, NotFoundError, OSError) as error:
             if time.monotonic() >= deadline:
                 raise UnavailableError(
                     f"the station cannot score: {error} (timeout_seconds={timeout_seconds:g})"

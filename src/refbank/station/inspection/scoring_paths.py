@@ -126,7 +126,7 @@ class ScoringPaths:
         replica: StationReplica | None,
     ) -> None:
         """`replica` is None exactly if `mode` is "cluster", for `cluster_reason`."""
-        self.mode, self.replica, self._floor = mode, replica, floor
+        self.mode, self.replica, self.floor = mode, replica, floor
         self.cluster_scorer, self._cluster_reason = cluster_scorer, cluster_reason
         self._scorers: dict[ScoringPath, BankScorer[ScoreResult]] = {"cluster": cluster_scorer}
         if replica is not None:
@@ -142,10 +142,10 @@ class ScoringPaths:
     def select_paths(self) -> PathChoice:
         if self.replica is None:
             return PathChoice(("cluster",), self._cluster_reason)
-        return select_paths(self.mode, self.get_status(), self._floor.version, time.monotonic())
+        return select_paths(self.mode, self.get_status(), self.floor.version, time.monotonic())
 
     def has_usable_replica(self) -> bool:
-        return self.get_status().version >= max(self._floor.version, 1)
+        return self.get_status().version >= max(self.floor.version, 1)
 
     def get_local_manifest(self) -> Manifest | None:
         """Return the version that the next part is scored on, if that is on the replica."""

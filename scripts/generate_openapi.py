@@ -155,9 +155,11 @@ OPERATIONS = {
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "
         "own contributions from before a restore or a recovery. After one, an administrator's "
-        "retraction of an unknown ID is unmatched, and applies if the contribution is resent.",
+        "retraction of an unknown ID is unmatched, and applies if the contribution is resent. Its "
+        "station may then retract a resend under another ID, by naming the lost_digest.",
         (ledger.ContributionRecord, ledger.UnmatchedRetraction),
         messages.RetractionRequest,
+        query=ledger.RetractionQuery,
     ),
     "list_unmatched_retractions": Operation(
         "List the retractions whose contributions have not been resent.",

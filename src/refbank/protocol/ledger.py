@@ -31,6 +31,10 @@ def is_contribution_id(text: str) -> bool:
     return bool(re.fullmatch("[0-9a-f]{32}", text))
 
 
+class RetractionQuery(msgspec.Struct, frozen=True, kw_only=True):
+    lost_digest: str | None = None  # of a station's lost upload whose retraction is unmatched
+
+
 class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The query parameters of an upload."""
 

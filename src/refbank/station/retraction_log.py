@@ -30,7 +30,10 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def repeat_retraction(
-    client: Client, record: ContributionRecord, timeout_seconds: float
+    client: Client,
+    record: ContributionRecord,
+    timeout_seconds: float,
+    lost_digest: str | None = None,
 ) -> ContributionRecord:
     """Repeat a retraction that a restore has lost. Each sync retries a refused one."""
     receipt = record.receipt
@@ -40,6 +43,7 @@ def repeat_retraction(
             receipt.part_type,
             receipt.contribution_id,
             reason="repeats a retraction that a restore or a recovery lost",
+            lost_digest=lost_digest,
             timeout_seconds=timeout_seconds,
         )
     except AuthenticationError as error:

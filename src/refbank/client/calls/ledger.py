@@ -235,16 +235,26 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         return await self._adopt_version(receipt.part_type, version)
 
     async def retract_contribution(
-        self, part_type: str, contribution_id: str, *, reason: str, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        contribution_id: str,
+        *,
+        reason: str,
+        lost_digest: str | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> ContributionRecord | UnmatchedRetraction:
         """Record a retraction: later versions exclude the contribution's vectors for good.
 
         After a restore or a recovery, an administrator may name an ID that the ledger lacks. The
-        result is then an UnmatchedRetraction, which applies if the contribution is resent.
+        result is then an UnmatchedRetraction, which applies if the contribution is resent. A
+        station that has resent a subset of it under another ID passes its digest as `lost_digest`.
         """
         path = format_contribution_path(part_type, contribution_id) + "/retraction"
         message = create_message(RetractionRequest, reason=reason)
-        body = await self._request("PUT", path, dict[str, Any], timeout_seconds, message=message)
+        query = {"lost_digest": lost_digest}
+        body = await self._request(
+            "PUT", path, dict[str, Any], timeout_seconds, message=message, query=query
+        )
         return convert_retraction_result(body)
 
     async def list_unmatched_retractions(

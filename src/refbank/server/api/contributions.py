@@ -15,11 +15,19 @@ from refbank.errors import (
     OverloadedError,
     ReviewError,
 )
-from refbank.protocol.ledger import ContributionQuery, MergeProgress, Receipt, Retraction
+from refbank.protocol.ledger import (
+    ContributionQuery,
+    MergeProgress,
+    Receipt,
+    Retraction,
+    RetractionQuery,
+    compute_contribution_id,
+)
 from refbank.protocol.limits import (
     MAX_CONTRIBUTION_BYTES,
     MAX_CONTRIBUTION_ROW_COUNT,
     MAX_WAIT_SECONDS,
+    validate_digest,
     validate_name,
 )
 from refbank.protocol.messages import BulkRetractionRequest, RetractionRequest
@@ -180,14 +188,23 @@ class ContributionApi:
             await archive.version_changed.wait_after(count, deadline - time.monotonic())
         return create_json_response(await ingest.read_contribution(contribution_id))
 
-    async def _authorize_station_retraction(self, station_id: str, receipt: Receipt) -> None:
+    async def _authorize_station_retraction(
+        self, station_id: str, receipt: Receipt, lost_digest: str | None
+    ) -> None:
         """Permit a station only to repeat a retraction that a restore or a recovery has lost."""
-        snapshot = await self._node.coordinator.transact(reads=[keys.FIRST_VERSION])
-        restored_at = decode_first_version(snapshot.records) / 1000  # Unix milliseconds, or 1
-        if receipt.station_id != station_id or receipt.acknowledged_at > restored_at:
+        name, unmatched_keys = receipt.part_type, []
+        if lost_digest is not None:
+            validate_digest(lost_digest, "lost_digest")
+            lost_id = compute_contribution_id(name, station_id, lost_digest)
+            unmatched_keys.append(keys.format_unmatched_key(name, lost_id))
+        reads = [keys.FIRST_VERSION, *unmatched_keys]
+        records = (await self._node.coordinator.transact(reads=reads)).records
+        restored_at = decode_first_version(records) / 1000  # Unix milliseconds, or 1
+        is_lost = receipt.acknowledged_at <= restored_at or records.keys() & unmatched_keys
+        if receipt.station_id != station_id or not is_lost:
             raise AuthenticationError(
                 f"station {station_id!r} may retract only its own contributions that were "
-                "acknowledged before a restore or a recovery"
+                "acknowledged before a restore or a recovery, or that replace a lost, retracted one"
             )
 
     async def retract_contribution(self, request: web.Request) -> web.Response:
@@ -201,7 +218,10 @@ class ContributionApi:
         _, ingest = await self._open_ledger(request)
         if credential.role == "station":
             record = await ingest.read_contribution(retraction.contribution_id)
-            await self._authorize_station_retraction(credential.subject, record.receipt)
+            query = parse_parameters(request.query, RetractionQuery)
+            await self._authorize_station_retraction(
+                credential.subject, record.receipt, query.lost_digest
+            )
         elif not await self._node.feature_level.has_upgraded_members():
             # A node of release 0.3.0 would acknowledge a resend without its unmatched retraction.
             await ingest.read_contribution(retraction.contribution_id)

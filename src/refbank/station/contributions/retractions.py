@@ -43,18 +43,29 @@ class Retractions:
         self._quarantine = Quarantine(reference_set, self._outbox)
         self._foreign = ForeignContributions(database, reference_set)
 
+    def _find_retracted_supersets(self, entries: list[OutboxEntry]) -> dict[str, str]:
+        """By an entry's digest, return that of one that it replaces, if its retraction is lost."""
+        return {
+            entry.digest: digest
+            for entry in entries
+            for digest in entry.superset_digests
+            if self._ledger.compute_id(digest) in self._ledger.unmatched_retraction_ids
+        }
+
     def _list_retracted_digests(self, entries: list[OutboxEntry]) -> set[str]:
         """A digest names one contribution in every restored cluster, whatever its receipt."""
         foreign = self._foreign.list_contributions().values()
         own = [[e.digest, *e.superset_digests] for e in entries if e.is_retracted]
+        own.append(list(self._find_retracted_supersets(entries)))
         return {item.digest for item in foreign if item.is_retracted}.union(*own, self._log.digests)
 
     def repeat_lost_retractions(self) -> None:
-        bank, records = self._bank, self._ledger.records
-        for digest in self._list_retracted_digests(self._outbox.list_entries()) & records.keys():
+        bank, records, entries = self._bank, self._ledger.records, self._outbox.list_entries()
+        supersets = self._find_retracted_supersets(entries)
+        for digest in self._list_retracted_digests(entries) & records.keys():
             if records[digest].retraction is None:
                 records[digest] = repeat_retraction(
-                    bank.client, records[digest], bank.timeout_seconds
+                    bank.client, records[digest], bank.timeout_seconds, supersets.get(digest)
                 )
 
     def quarantine_removed_uploads(self) -> None:

@@ -135,11 +135,13 @@ def test_held_uploads_leave_disk_space_to_acknowledgements():
 
 def test_signature_is_valid_only_for_its_contribution_and_key():
     signer, other = (ReceiptSigner(lambda s=s: SigningKey(s)) for s in ("secret", "other secret"))
-    signature, public_keys = signer.sign_contribution("a"), [other.public_key, signer.public_key]
+    signature = signer.sign_contribution("a", 1234.5)
+    public_keys = [other.public_key, signer.public_key]
     assert verify_signature(public_keys, "a", signature)
     assert not verify_signature(public_keys, "b", signature)
     assert not verify_signature([other.public_key], "a", signature)
-    for malformed in ("", "zz", "é", signature[:-2], "0" * 128):
+    digits = signature[:128]
+    for malformed in ("", "zz", "é", signature[:-2], "0" * 128, digits, digits + "-1.0", "-\udcff"):
         assert not verify_signature(public_keys, "a", malformed)
 
 

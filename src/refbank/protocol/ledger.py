@@ -95,6 +95,7 @@ class Contribution(
     blob: str
     residual_radius: float
     was_orphan: bool | None = None  # None if a release before 0.5.0 has handled the entry
+    resent_at: float | None = None  # if the receipt has the time of a lost acknowledgement
 
 
 class Retraction(msgspec.Struct, frozen=True, kw_only=True, tag="retraction"):

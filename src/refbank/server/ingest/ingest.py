@@ -45,7 +45,11 @@ from refbank.server.ledger.ingest_decision import (
     decide_upload,
     get_hold_reason,
 )
-from refbank.server.ledger.receipt_signatures import ReceiptSigner, verify_signature
+from refbank.server.ledger.receipt_signatures import (
+    ReceiptSigner,
+    parse_acknowledgement_time,
+    verify_signature,
+)
 from refbank.server.ledger.tail import ENTRY_DECODER, Entry, Tail, format_entry_keys
 from refbank.server.ledger.unmatched_retractions import (
     decode_unmatched_retractions,
@@ -213,6 +217,7 @@ class Ingest:
         """Append the upload to the tail, and end its review. None if `snapshot` is outdated."""
         reset_keys = await self._replicate_blob(snapshot, blob)
         held = held_uploads.find_review_entry(snapshot.records, self._name, upload.contribution_id)
+        now, original_time = time.time(), parse_acknowledgement_time(upload.signature)
         receipt = Receipt(
             contribution_id=upload.contribution_id,
             part_type=self._name,
@@ -220,12 +225,17 @@ class Ingest:
             sequence=upload.sequence,
             digest=upload.digest,
             row_count=upload.row_count,
-            acknowledged_at=time.time(),
+            acknowledged_at=now if original_time is None else original_time,
             # A second restore of the same backup would not trust this cluster's key.
-            signature=upload.signature or self._signer.sign_contribution(upload.contribution_id),
+            signature=upload.signature
+            or self._signer.sign_contribution(upload.contribution_id, now),
         )
         entry = Contribution(
-            receipt=receipt, blob=blob, residual_radius=upload.residual_radius, was_orphan=False
+            receipt=receipt,
+            blob=blob,
+            residual_radius=upload.residual_radius,
+            was_orphan=False,
+            resent_at=None if original_time is None else now,
         )
         retraction = find_unmatched_retraction(snapshot.records, self._name, upload.contribution_id)
         withdrawals = held_uploads.decode_deferred_withdrawals(

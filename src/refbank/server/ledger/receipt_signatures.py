@@ -2,6 +2,9 @@
 
 The key is derived from the cluster secret, so a recovered cluster has the same one. A cluster that
 is restored with a new secret learns the earlier public keys from the backup.
+
+The format is `HEX-TIME`, where TIME is the receipt's `acknowledged_at`. Up to release 0.4.0, it was
+`HEX`. Stations store and return either one as opaque text.
 """
 
 from __future__ import annotations
@@ -15,8 +18,15 @@ from refbank.server.cluster.coordinator import Coordinator
 
 
 def verify_signature(public_keys: Iterable[str], contribution_id: str, signature: str) -> bool:
-    message = contribution_id.encode()
-    return any(signatures.verify_signature(k, "receipt", message, signature) for k in public_keys)
+    digits, separator, time_text = signature.partition("-")
+    message = (contribution_id + separator + time_text).encode(errors="replace")
+    return any(signatures.verify_signature(k, "receipt", message, digits) for k in public_keys)
+
+
+def parse_acknowledgement_time(signature: str | None) -> float | None:
+    """Return the `acknowledged_at` in the verified `signature`, if it has one."""
+    time_text = (signature or "").partition("-")[2]
+    return float(time_text) if time_text else None
 
 
 class ReceiptSigner:
@@ -30,8 +40,9 @@ class ReceiptSigner:
     def public_key(self) -> str:
         return self._get_key().public_key
 
-    def sign_contribution(self, contribution_id: str) -> str:
-        return self._get_key().sign_message("receipt", contribution_id.encode())
+    def sign_contribution(self, contribution_id: str, acknowledged_at: float) -> str:
+        suffix = f"-{acknowledged_at!r}"
+        return self._get_key().sign_message("receipt", (contribution_id + suffix).encode()) + suffix
 
     async def list_trusted_keys(self, coordinator: Coordinator) -> list[str]:
         """Return this cluster's public key and those of the clusters that it was restored from."""

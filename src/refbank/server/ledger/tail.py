@@ -21,7 +21,7 @@ def get_contribution_id(entry: Entry) -> str:
 
 def get_entry_time(entry: Entry) -> float:
     if isinstance(entry, Contribution):
-        return entry.receipt.acknowledged_at
+        return entry.resent_at or entry.receipt.acknowledged_at
     return entry.retracted_at if isinstance(entry, Retraction) else entry.withdrawn_at
 
 

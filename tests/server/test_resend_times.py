@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from refbank.protocol.ledger import ContributionQuery, compute_contribution_id
 from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
@@ -36,3 +38,12 @@ async def test_a_resend_with_a_signature_of_release_0_4_gets_the_current_time(no
     contribution_id = compute_contribution_id("p", "s", compute_vectors_digest(rows))
     signature = SigningKey("secret").sign_message("receipt", contribution_id.encode())
     assert (await resend_rows(nodes[0], rows, signature)).acknowledged_at >= resent_at
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing has the original time")
+async def test_a_resend_without_a_signature_gets_its_original_receipt(nodes, create_rows):
+    node = nodes[0]
+    receipt = await node.submit_rows(1)
+    records = (await node.coordinator.transact(reads=[TAIL_PREFIX])).records
+    await node.coordinator.transact(deletes=[*records, keys.format_sequence_key("p", "s", 1)])
+    assert await resend_rows(node, create_rows(5, 1), None) == receipt

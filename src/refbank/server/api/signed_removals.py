@@ -57,8 +57,8 @@ class SignedRemovalApi:
                 reason=message.reason,
                 withdrawn_at=time.time(),
             )
-            if item.row_indices:
-                await withdrawals.repeat_withdrawal(item)
+            if item.row_indices and await withdrawals.repeat_withdrawal(item):
+                await archive.replicate_entries([item])  # The copies outlive the metadata store.
         return create_json_response(message)
 
     async def get_signed_removals(self, request: web.Request) -> web.Response:

@@ -256,8 +256,8 @@ class Withdrawals:
                 await uploads.record_withdrawn_approval(station_id, request.approval)
         return plan.result
 
-    async def repeat_withdrawal(self, item: Withdrawal) -> None:
-        """Record a lost withdrawal. If its contribution is lost too, the resend applies it."""
+    async def repeat_withdrawal(self, item: Withdrawal) -> bool:
+        """Record a lost withdrawal. Return True if it awaits the resend of its contribution."""
         name, contribution_id = self._name, item.contribution_id
         key = keys.format_deferred_withdrawals_key(name, contribution_id)
         checked_keys = [key, keys.HEADS + name, keys.format_contribution_key(name, contribution_id)]
@@ -271,7 +271,7 @@ class Withdrawals:
             )
             is_recorded = any(other.withdrawal_id == item.withdrawal_id for other in earlier)
             if is_recorded or unmatched_key in snapshot.records:
-                return
+                return unmatched_key not in snapshot.records
             repeated = msgspec.structs.replace(item, withdrawn_at=time.time())
             merged = select_withdrawals([*earlier, repeated], is_with_contribution=True)
             if _is_too_large(merged):
@@ -280,12 +280,13 @@ class Withdrawals:
             puts = {key: msgspec.json.encode(merged)}
             result = await self._coordinator.transact(conditions=conditions, puts=puts)
             if result.succeeded:
-                return
+                return True
         rows = RowSelection(contribution_id=contribution_id, row_indices=item.row_indices)
         await self.withdraw_rows(
             WithdrawalRequest(reason=item.reason, contributions=(rows,), approval=item.approval),
             Credential(credential_id="", role="node", subject=item.withdrawn_by),
         )
+        return False
 
     def _check_pending_size(self, snapshot: TransactionResult, plan: _Plan) -> None:
         name, appended_count = self._name, sum(len(item.row_indices) for item in plan.appended)

@@ -41,9 +41,12 @@ def list_data_directories(config: NodeConfig) -> dict[str, Path]:
     Directories that hold the state of another cluster are omitted.
     """
     assert config.sqlite_file is not None
+    # With a custom `sqlite_file`, only the parent of this node's bundle has the other bundles.
+    parents = (config.secret_file.parent / "..", config.sqlite_file.parent / "nodes")
     directories = {
         other.node_id: other.data_directory
-        for other in list_bundle_configs(config.sqlite_file.parent / "nodes", config)
+        for parent in {path.resolve(): path for path in parents}.values()
+        for other in list_bundle_configs(parent, config)
         if other.sqlite_file and other.sqlite_file.resolve() == config.sqlite_file.resolve()
     }
     return directories | {config.node_id: config.data_directory}

@@ -6,6 +6,7 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | --- | --- |
 | A restarted station with a replica accepts the old head of a node that is marked as stale | No bug. On real processes, that node answered 503 and the station judged no part |
 | `orphans discard`, `foreign_node`, `etcd_failing`, unmatched retractions, step 4 of a restore, `--undelete` with `--skip`, and `--new-group` may not work as written | No bug. Each was followed on real processes |
+| `restore --skip` leaves no tombstone, so old stations may feed a new part type of that name | No bug. Read: a skip is no deletion. It is for a corrupt copy, and a tombstone would keep the stations from refilling the bank. A deletion in the backup or on an old disk is kept; one in neither is a known issue |
 | Expired certificates cannot be renewed as written | Reproduced: the rolling restart waits for the first node, which is not `up` while its peers' certificates are expired. The procedure now restarts all of them |
 | After `restore --undelete`, the warning names the newest backup's time | Fixed: `test_the_warning_after_an_undeletion_names_the_time_of_that_copy` |
 | An `add-node` whose response is lost leaves a member that `remove-node` does not know | [Fixed](bug-membership-commands-cannot-resume.md) |

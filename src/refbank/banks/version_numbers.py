@@ -13,7 +13,11 @@ def compute_unused_version(version: int, published_at: float, now: float) -> int
 
     A version takes more than a millisecond, so with right clocks the result is `now` in
     milliseconds. The other terms hold for a clock that is behind the one that numbered `version`.
+    A `published_at` after `now` gives the same result until that time, so it is ignored if
+    `version` was not numbered by a clock and `now` is plausible.
     """
+    if version < _ORIGIN_MILLISECONDS < 1000 * now:
+        published_at = min(published_at, now)
     elapsed_seconds = max(now - published_at, _MIN_ELAPSED_SECONDS)
     return max(int(1000 * max(now, published_at)), version + int(1000 * elapsed_seconds))
 

@@ -108,8 +108,12 @@ async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
         await restore.record_ancestors(index.list_lineage())
 
 
-async def _restore_tombstones(config: ClientConfig, tombstones: Sequence[Tombstone]) -> None:
+async def _restore_records(
+    config: ClientConfig, credentials: Sequence[Credential], tombstones: Sequence[Tombstone]
+) -> None:
     async with open_restore_client(config) as restore:
+        for credential in credentials:
+            await restore.restore_credential(credential)
         for tombstone in tombstones:
             await restore.restore_tombstone(infer_ends_credentials(tombstone))
 
@@ -125,9 +129,7 @@ async def _restore_entries(
 ) -> None:
     async with open_restore_client(config) as restore:
         await restore.begin_restore(min_first_version)
-        for credential in credentials:
-            await restore.restore_credential(credential)
-        await _restore_tombstones(config, tombstones)
+        await _restore_records(config, credentials, tombstones)
         for entry in entries:
             part_type = entry.part_type
             await restore.restore_part_type(part_type, awaits_head=entry.digest is not None)
@@ -208,7 +210,8 @@ def _compute_first_version(directory: Path, stored: BackupIndex, restored: Backu
     """Return a number above every version that the backup or this machine's clock suggests."""
     now = time.time()
     versions = [e.version for e in stored.entries] + [t.next_version for t in stored.tombstones]
-    known = [(max(versions, default=0), stored.created_at)]
+    # A time from a fast clock would give two restores the same number.
+    known = [(max(versions, default=0), min(stored.created_at, now))]
     known += [(head.version, head.created_at) for head in _read_heads(directory, restored.entries)]
     return max(compute_unused_version(version, known_at, now) for version, known_at in known)
 
@@ -332,7 +335,9 @@ def run_restore_command(
                 )
             )
         else:  # The earlier run may have lacked an --old-data-directory.
-            run_coroutine(_restore_tombstones(settings, index.tombstones))
+            credentials = _select_credentials(index, identity, config, True, ())
+            revoked = [credential for credential in credentials if credential.revoked]
+            run_coroutine(_restore_records(settings, revoked, index.tombstones))
         for entry in index.entries:  # No station resends before the next step.
             _repeat_removals(client, settings, entry)
         run_coroutine(_record_ancestors(settings, index))

@@ -1,4 +1,4 @@
-"""Reads the removals and deletions that a backup lacks from a lost cluster's data directory."""
+"""Reads the removals, deletions and revocations that a backup lacks from an old data directory."""
 
 from __future__ import annotations
 
@@ -16,6 +16,7 @@ from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.ledger import PendingRemovals, Retraction, Withdrawal
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
+from refbank.server.cluster.administration import apply_revocations
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.ledger.tail import Entry
 from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
@@ -94,7 +95,7 @@ def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:
 def add_old_removals(
     index: BackupIndex, data_directories: Sequence[Path], skipped_ids: Collection[str]
 ) -> BackupIndex:
-    """Return `index` with the directories' removals, and their tombstones of other part types.
+    """Return `index` with the directories' removals, revocations and other part types' tombstones.
 
     A part type that is newer than the backup and has removals gets an entry without a version.
     """
@@ -126,8 +127,10 @@ def add_old_removals(
                 "group, or repeat its removals",
                 name,
             )
+    revoked_ids = {key for catalog in catalogs.values() for key in catalog.revoked_ids}
     return replace(
         index,
+        credentials=tuple(apply_revocations(index.credentials, revoked_ids)),
         entries=tuple(
             entry
             for entry in entries.values()

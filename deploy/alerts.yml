@@ -189,12 +189,17 @@ groups:
         annotations:
           summary: "The data disk of {{ $labels.instance }} is more than 90% full"
 
+      # The voters' view adds alerts only if an affected node's own scrape does not show the fault.
       - alert: RefbankDiskFailing
-        expr: refbank_disk_writable == 0
+        expr: >-
+          refbank_disk_writable == 0
+          or max by (subject) (refbank_problem{kind="disk_not_writable"})
+          and on () count(max by (subject) (refbank_problem{kind="disk_not_writable"}))
+          > (count(refbank_disk_writable == 0) or vector(0))
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Writes to the data disk of {{ $labels.instance }} fail or stall"
+          summary: "Writes to the data disk of {{ or $labels.instance $labels.subject }} fail or stall"
 
       - alert: RefbankCertificateExpiring
         expr: refbank_certificate_expiry_timestamp_seconds < time() + 90 * 86400

@@ -73,6 +73,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="RefbankClusterUnreachable"}', value: 1}
 
+  - name: a failing disk fires one alert, also while scrapes of its node fail
+    interval: 1m
+    input_series:
+      - {series: 'refbank_disk_writable{instance="b:7700"}', values: 0x5 stale}
+      - {series: 'refbank_problem{kind="disk_not_writable", subject="b", instance="a:7700"}', values: 1x10}
+      - {series: 'refbank_problem{kind="disk_not_writable", subject="b", instance="c:7700"}', values: 1x10}
+    alert_rule_test:
+      - alertname: RefbankDiskFailing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: "b:7700"}
+            exp_annotations: {summary: "Writes to the data disk of b:7700 fail or stall"}
+      - alertname: RefbankDiskFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical, subject: b}
+            exp_annotations: {summary: "Writes to the data disk of b fail or stall"}
+
   - name: a held upload fires after 15 minutes
     interval: 1m
     input_series:

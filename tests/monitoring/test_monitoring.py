@@ -138,6 +138,38 @@ def test_a_live_part_counts_once_whatever_its_patch_count(cluster, token, patch_
     assert rate in (0.1, 0.2)  # in 10 s; a slow request may be hedged
 
 
+def test_a_retired_part_type_exports_only_the_ages_that_alerts_need(cluster, token):
+    client = cluster.create_client()
+    client.create_part_type("retired", dimension=4)
+    client.retire_part_type("retired")
+    expected = {
+        ("refbank_oldest_pending_seconds", "retired"): 0,
+        ("refbank_oldest_held_seconds", "retired"): 0,
+    }
+    deadline = time.monotonic() + 60
+    while True:
+        samples = scrape_samples(cluster.endpoints[0], token)
+        exported = {key: value for key, value in samples.items() if key[1:] == ("retired",)}
+        if exported == expected:
+            break
+        assert time.monotonic() < deadline, exported
+        time.sleep(0.2)
+
+
+def test_a_scrape_succeeds_if_the_directory_of_a_part_type_cannot_be_created(tmp_path):
+    with LocalCluster(tmp_path, 1) as cluster, cluster.create_client() as client:
+        client.create_part_type("door", dimension=4)
+        client.wait_until_published(
+            client.submit_contribution("door", np.eye(4), station_id="s", sequence=1)
+        )
+        (blob_directory,) = tmp_path.rglob("door/blobs")
+        blob_directory.parent.with_name("hood").touch()  # `mkdir` fails, as on a full disk.
+        client.create_part_type("hood", dimension=4)
+        expected = {("refbank_station_bank_share_ratio", "door", "s"): 1}
+        samples = wait_until_exported(cluster.endpoints[0], cluster.admin_token, expected)
+        assert ("refbank_disk_writable",) in samples
+
+
 def test_a_lost_majority_shows_in_the_metrics(cluster, token):
     endpoint = cluster.endpoints[0]
     try:

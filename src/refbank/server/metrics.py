@@ -95,10 +95,12 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
             for group, nodes in list_storage_groups(status.nodes).items()
         ],
     )
-    part_types = [([p.part_type.name], p) for p in status.part_types if not p.part_type.is_retired]
+    part_types = [([p.part_type.name], p) for p in status.part_types]
+    active = [(labels, item) for labels, item in part_types if not item.part_type.is_retired]
     for name, (description, field) in _PART_TYPE_FIELDS.items():
-        samples = [(labels, getattr(item, field)) for labels, item in part_types]
+        samples = [(labels, getattr(item, field)) for labels, item in active]
         yield _create_gauge(name, description, ["part_type"], samples)
+    # A retired part type still publishes retractions and holds uploads, so these include it.
     yield _create_gauge(
         "refbank_oldest_pending_seconds",
         "Age of the oldest unpublished contribution or retraction; 0 if there is none.",

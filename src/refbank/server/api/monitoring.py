@@ -10,8 +10,9 @@ from pathlib import Path
 from aiohttp import web
 from cryptography import x509
 
+from refbank.banks.store import PartTypeStore
 from refbank.errors import InvalidInputError
-from refbank.protocol.messages import StationStatus
+from refbank.protocol.messages import PartType, StationStatus
 from refbank.server.api.routes import READERS, Endpoint
 from refbank.server.api.status_page import list_page_endpoints
 from refbank.server.archive.bank_shares import BankShares
@@ -45,20 +46,32 @@ class MonitoringApi:
     def list_endpoints(self) -> list[Endpoint]:
         return [Endpoint("GET", "/metrics", self.get_metrics, READERS), *list_page_endpoints()]
 
+    def _list_opened_stores(self) -> list[tuple[PartType, PartTypeStore]]:
+        """A scrape opens no archive, since that writes to a disk which may be full or stalled."""
+        node = self._node
+        stores = {archive.part_type_id: archive.store for archive in node.archives.list_opened()}
+        return [
+            (part_type, stores[part_type.part_type_id])
+            for part_type in node.catalog.part_types.values()
+            if part_type.group == node.peers.member.group and part_type.part_type_id in stores
+        ]
+
     async def _list_stored_stations(self) -> dict[str, list[StationStatus]]:
-        node, stations = self._node, {}
-        for name, part_type in list(node.catalog.part_types.items()):
-            if part_type.group == node.peers.member.group and not part_type.is_retired:
-                history = (await node.archives.open_archive(name)).store.history
-                stations[name] = await asyncio.to_thread(history.list_stations)
+        stations = {}
+        for part_type, store in self._list_opened_stores():
+            if not part_type.is_retired:
+                with contextlib.suppress(OSError):  # The disk's own metrics must still be exported.
+                    stations[part_type.name] = await asyncio.to_thread(store.history.list_stations)
         return stations
 
     async def _read_bank_shares(self) -> dict[str, dict[str, float]]:
         shares = {}
-        for name in self._node.archives.list_stored_names():
-            store = (await self._node.archives.open_archive(name)).store
-            reader = self._bank_shares.setdefault(name, BankShares(store))
-            with contextlib.suppress(MissingBlobError):  # A scrape does not wait for the repair.
+        readers = {
+            part_type.name: self._bank_shares.setdefault(part_type.name, BankShares(store))
+            for part_type, store in self._list_opened_stores()
+        }
+        for name, reader in readers.items():
+            with contextlib.suppress(MissingBlobError, OSError):  # A scrape waits for no repair.
                 shares[name] = await asyncio.to_thread(reader.read_shares)
         return shares
 

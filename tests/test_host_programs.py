@@ -130,6 +130,91 @@ def test_stations_work_in_and_beside_a_worker_that_was_forked_while_locks_were_h
     """)
 
 
+def test_fork_waits_for_the_sqlite_calls_of_a_station(run_program):
+    run_program("""
+        import sqlite3
+        from refbank import forks
+
+        forks._CALL_TIMEOUT_SECONDS = forks._PAUSE_SECONDS = 200  # The machine may be slow.
+        connect, running_calls, stopping = sqlite3.connect, [], threading.Event()
+
+        def delay_statement(statement):
+            running_calls.append(statement)
+            time.sleep(0.002)
+            running_calls.pop()
+
+        def connect_with_delay(*arguments, **options):
+            connection = connect(*arguments, **options)
+            connection.set_trace_callback(delay_statement)
+            return connection
+
+        def repeat_call(function):
+            while not stopping.wait(0.01):
+                function()
+
+        sqlite3.connect = connect_with_delay
+        client, station = open_station("busy", "cluster")
+        functions = [
+            lambda: station.add_approved_patches(sample_patches(20, 8)),
+            lambda: check_verdict(station),
+            station.list_verdicts,
+        ]
+        threads = [threading.Thread(target=repeat_call, args=[f], daemon=True) for f in functions]
+        for thread in threads:
+            thread.start()
+        for _ in range(60):
+            while not running_calls:
+                time.sleep(0.001)
+            if (child_id := os.fork()) == 0:
+                os._exit(forks.run_sqlite_call(len, running_calls))
+            assert os.waitpid(child_id, 0)[1] == 0
+        stopping.set()
+        for thread in threads:
+            thread.join()
+        station.close()
+        print("done")
+    """)
+
+
+def test_stalled_sqlite_call_blocks_no_fork_verdict_or_signal_handler(run_program):
+    run_program("""
+        import signal
+        from refbank import forks
+        from refbank.errors import UnavailableError
+
+        client, station = open_station("stalled", "cluster")
+        is_stalled = threading.Event()
+
+        def stall_call():
+            is_stalled.set()
+            threading.Event().wait()
+
+        def interrupt_fork():
+            while not forks._sqlite_calls._is_paused():
+                time.sleep(0.001)
+            check_verdict(station)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+
+        def close_station(*_):
+            station.close()  # It joins the audit thread, whose call the fork has paused.
+            forks._CALL_TIMEOUT_SECONDS = 0
+            print("done", flush=True)
+
+        forks._CALL_TIMEOUT_SECONDS = 1000
+        signal.signal(signal.SIGUSR1, close_station)
+        threading.Thread(target=forks.run_sqlite_call, args=[stall_call], daemon=True).start()
+        is_stalled.wait()
+        threading.Thread(target=interrupt_fork).start()
+        if (child_id := os.fork()) == 0:
+            try:
+                open_station("refused", "cluster")
+            except UnavailableError as error:
+                os._exit(0 if "forked during an SQLite call" in str(error) else 1)
+            os._exit(1)
+        assert os.waitpid(child_id, 0)[1] == 0
+    """)
+
+
 def test_worker_that_outlives_its_killed_parent_does_not_keep_the_lock(tmp_path):
     source = f"""
         import os, pathlib, sys

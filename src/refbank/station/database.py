@@ -16,6 +16,7 @@ import numpy as np
 from blake3 import blake3
 
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.forks import run_sqlite_call
 from refbank.formats import check_format_version
 from refbank.protocol.identity import ClusterIdentity
 from refbank.station.running_calls import check_not_reentrant
@@ -174,7 +175,9 @@ class Database:
         self._path, self._lock = path, threading.RLock()
         self._transactions, self._is_corrupt = _ThreadTransactions(), False
         path.touch(mode=0o600)
-        self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
+        self._connection = run_sqlite_call(
+            sqlite3.connect, path, isolation_level=None, check_same_thread=False
+        )
         try:
             self._initialize_schema(part_type, station_id)
         except BaseException:
@@ -184,13 +187,14 @@ class Database:
     def _initialize_schema(self, part_type: str, station_id: str) -> None:
         with self._translate_errors():
             # Unlike a write-ahead log, a rollback journal writes new pages only once.
-            self._connection.executescript(
+            run_sqlite_call(
+                self._connection.executescript,
                 "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; "
-                "PRAGMA secure_delete = OFF"
+                "PRAGMA secure_delete = OFF",
             )
             for version, script in enumerate(_MIGRATIONS):
                 if self.run_query("PRAGMA user_version") == [(version,)]:
-                    self._connection.executescript(script)
+                    run_sqlite_call(self._connection.executescript, script)
         found_version = self.run_query("PRAGMA user_version")[0][0]
         check_format_version(found_version, STATION_FORMAT_VERSION, str(self._path))
         if not self.run_query("SELECT 1 FROM properties"):
@@ -201,7 +205,7 @@ class Database:
 
     def close(self) -> None:
         with self._lock:
-            self._connection.close()
+            run_sqlite_call(self._connection.close)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
@@ -213,7 +217,7 @@ class Database:
             raise UnavailableError(f"cannot access {self._path}: {error}") from error
         except sqlite3.DatabaseError as error:
             with suppress(sqlite3.Error):
-                self._connection.rollback()
+                run_sqlite_call(self._connection.rollback)
             self._is_corrupt = self._is_corrupt or confirm_corruption(self._path)
             if not self._is_corrupt:
                 raise UnavailableError(
@@ -225,14 +229,22 @@ class Database:
                 "start with an empty one"
             ) from error
 
+    def _execute_statement(self, statement: str, *parameters: object) -> list[Any]:
+        return run_sqlite_call(lambda: self._connection.execute(statement, parameters).fetchall())
+
     def _run_transaction(self) -> Generator[None]:
         with self._lock, self._translate_errors():
             if self._connection.in_transaction:
                 yield
             else:
-                with self._connection:
-                    self._connection.execute("BEGIN")
-                    yield
+                with self._connection:  # It rolls back if an interrupt skips the handler.
+                    try:
+                        self._execute_statement("BEGIN")
+                        yield
+                        run_sqlite_call(self._connection.commit)
+                    except BaseException:
+                        run_sqlite_call(self._connection.rollback)
+                        raise
 
     def open_transaction(self) -> AbstractContextManager[None]:
         self._transactions.generators.add(generator := self._run_transaction())
@@ -256,7 +268,7 @@ class Database:
 
     def run_query(self, statement: str, *parameters: object) -> list[Any]:
         with self._lock, self._translate_errors():
-            return self._connection.execute(statement, parameters).fetchall()
+            return self._execute_statement(statement, *parameters)
 
     def insert_row(self, table: str, *values: object) -> int:
         """Insert one value for each column of `table`, and return the row ID."""

@@ -10,6 +10,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from refbank.forks import run_sqlite_call
+
 T = TypeVar("T")
 
 _WRITE_REFUSAL_CODES = (sqlite3.SQLITE_READONLY, sqlite3.SQLITE_CANTOPEN)
@@ -32,7 +34,7 @@ def read_database(
             return read(connection)
 
     try:
-        return read_file(path, f"mode={mode}")
+        return run_sqlite_call(read_file, path, f"mode={mode}")
     except sqlite3.OperationalError as error:
         is_disk_full = error.sqlite_errorcode == sqlite3.SQLITE_IOERR_SHMSIZE
         if not is_disk_full and error.sqlite_errorcode & 0xFF not in _WRITE_REFUSAL_CODES:
@@ -40,11 +42,11 @@ def read_database(
     # SQLite must write to roll back a journal, and to index a write-ahead log.
     log_paths = [Path(f"{path}{suffix}") for suffix in ("-journal", "-wal")]
     if not (log_paths := [log for log in log_paths if log.exists() and log.stat().st_size]):
-        return read_file(path, "mode=ro&immutable=1")
+        return run_sqlite_call(read_file, path, "mode=ro&immutable=1")
     with tempfile.TemporaryDirectory() as directory:
         for source in (path, *log_paths):
             shutil.copyfile(source, Path(directory, source.name))
-        return read_file(Path(directory, path.name), "mode=rw")
+        return run_sqlite_call(read_file, Path(directory, path.name), "mode=rw")
 
 
 def confirm_corruption(path: Path) -> bool:

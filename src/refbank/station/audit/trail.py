@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 
 from refbank.errors import InvalidInputError
+from refbank.forks import run_sqlite_call
 from refbank.station.audit.crash_log import CrashLog, read_all_records, read_unstored_records
 from refbank.station.audit.records import VerdictRecord, validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter
@@ -96,7 +97,7 @@ class AuditTrail:
 
     def _close_writer(self) -> None:
         if self._writer is not None:
-            self._writer.close()
+            run_sqlite_call(self._writer.close)
             self._writer = None
 
     def _rename_corrupt_files(self) -> None:
@@ -110,8 +111,10 @@ class AuditTrail:
     def _write_records(self, records: list[VerdictRecord]) -> None:
         try:
             if self._writer is None:
-                self._writer = AuditWriter(self._path, self._part_type, self._budget_bytes)
-            self._writer.append_records(records)
+                self._writer = run_sqlite_call(
+                    AuditWriter, self._path, self._part_type, self._budget_bytes
+                )
+            run_sqlite_call(self._writer.append_records, records)
         except sqlite3.Error as error:
             self._close_writer()
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF

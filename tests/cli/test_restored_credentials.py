@@ -91,9 +91,15 @@ def test_a_token_for_a_later_part_type_proves_a_rollback(tmp_path, create_rows):
         )
         wait_until(lambda: read_statement(station.get_signed_head("door")).version == 1)
         head = station.get_signed_head("door")
+        (running := cluster.create_client(token)).score_patches(
+            "door", create_rows(5, 0), timeout_seconds=240
+        )
         cluster.stop_node(0)
         shutil.rmtree(data_directory)
         shutil.move(snapshot, data_directory)
         cluster.start_node(0)
         station = cluster.create_client(token)
         assert station.check_signed_head("door", head, timeout_seconds=240).outcome == "lost"
+        for client in (station, running):
+            with pytest.raises(NotFoundError, match="issued for a later"):
+                client.score_patches("door", create_rows(5, 0), timeout_seconds=240)

@@ -9,7 +9,7 @@ import asyncio
 import functools
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, cast
 
@@ -127,7 +127,7 @@ class _Session(FrameConnection):
         super().__init__(stream, scoring.dispatcher, scoring.workers, reservation, on_close)
         self._node, self._credential, self._loop = node, credential, asyncio.get_running_loop()
         # Of the open request:
-        self._pending: SearchJob | Future[PartType] | None = None
+        self._pending: SearchJob | Future[object] | None = None
         self._started_at = 0.0
 
     def handle_frame(self, frame: Frame) -> None:
@@ -147,18 +147,25 @@ class _Session(FrameConnection):
         self.max_live_bytes = math.inf if options.priority == "live" else live_bytes
         if extension.caller is not None:
             self.reservation.transfer_bytes(extension.caller.credential_id)
-        self._node.coordinator.check_part_type_access(self._credential, request.part_type)
+        coordinator, name = self._node.coordinator, request.part_type
+        is_for_later = self._node.catalog.is_for_later_part_type(self._credential, name)
+        if not is_for_later:
+            coordinator.check_part_type_access(self._credential, name)
         self._node.check_revocation(self._credential)
         self._node.check_readiness()
-        if (part_type := self._node.catalog.part_types.get(request.part_type)) is not None:
+        if is_for_later:  # Only a quorum can tell a lost part type from an outdated catalog.
+            self._refuse_after_lookup(coordinator.confirm_part_type_access(self._credential, name))
+        elif (part_type := self._node.catalog.part_types.get(name)) is not None:
             self._submit_search(part_type, frame, request, options)
-            return
-        lookup = self._node.coordinator.find_part_type(request.part_type)
+        else:
+            self._refuse_after_lookup(coordinator.find_part_type(name))
+
+    def _refuse_after_lookup(self, lookup: Coroutine[Any, Any, object]) -> None:
         self._pending = asyncio.run_coroutine_threadsafe(lookup, self._loop)
         refuse = functools.partial(self.dispatcher.call_soon, self._refuse_unknown_part_type)
         self._pending.add_done_callback(refuse)
 
-    def _refuse_unknown_part_type(self, lookup: Future[PartType]) -> None:
+    def _refuse_unknown_part_type(self, lookup: Future[object]) -> None:
         if self._pending is lookup and not lookup.cancelled():
             error = lookup.exception()
             missing = UnavailableError("this node has not loaded the part type")

@@ -15,6 +15,7 @@ from PIL import Image
 from refbank import Client, errors
 from refbank.cli import contribute, score
 from refbank.client.heat_maps import ABOVE_THRESHOLD_COLOR
+from refbank.protocol.withdrawals import RowSelection
 
 
 def test_part_type_commands(admin_cli, published_bank):
@@ -212,6 +213,22 @@ def test_find_trace_and_retract_a_mistake(admin_cli, empty_part_type, create_row
     assert re.search(r"s2 +1", admin_cli.read_text("contributions", "stations", name))
     result = admin_cli.run_command("contribute", name, "s2.npy", "--station-id", "s2")
     assert "retracted" in result.error_output
+
+
+def test_a_repeated_contribute_reports_withdrawn_rows(
+    admin_cli, shared_cluster, empty_part_type, create_rows
+):
+    np.save("rows.npy", create_rows(20, 0))
+    command = ("contribute", empty_part_type, "rows.npy")
+    (receipt,) = admin_cli.read_json(*command)["receipts"]
+    assert "withdrawn" not in admin_cli.run_command(*command).error_output
+    selection = RowSelection(contribution_id=receipt["contribution_id"], row_indices=(0, 5))
+    with shared_cluster.create_client() as client:
+        client.withdraw_rows(empty_part_type, [selection], reason="defect")
+        client.wait_until_retracted(empty_part_type, selection.contribution_id)
+    result = admin_cli.run_command(*command)
+    assert result.exit_code == 0
+    assert "2 of the 20 rows" in result.error_output and "withdrawn" in result.error_output
 
 
 def test_status(admin_cli, shared_cluster, published_bank):

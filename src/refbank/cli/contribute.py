@@ -188,6 +188,12 @@ def contribute_file(
             for r in receipts
         }
     for contribution_id, record in records.items():
+        if record.withdrawals and not record.retraction:
+            print(
+                f"warning: {len(record.list_withdrawn_rows())} of the {record.receipt.row_count} "
+                f"rows of contribution {contribution_id} are withdrawn, and are not added again",
+                file=sys.stderr,
+            )
         if record.retraction:
             print(f"warning: contribution {contribution_id} is retracted for good", file=sys.stderr)
         elif record.residual_radius < residual_radius < UNKNOWN_RESIDUAL_RADIUS:

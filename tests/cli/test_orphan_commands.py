@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 from refbank.protocol.withdrawals import RowSelection
-from refbank.server.archive.entry_copies import read_all_copies
+from refbank.server.archive.entry_copies import EntryCopies, read_all_copies
+from refbank.server.ledger.tail import get_contribution_id
 from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.waiting import wait_until
 
@@ -81,6 +82,29 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
         assert cli.read_json("orphans", *arguments) == []
     assert cli.read_json("orphans", "discard", "door") == []
     assert client.list_orphans() == []
+
+
+def test_a_discard_that_a_node_failure_interrupts_can_be_repeated(cli, cluster, orphan_ids):
+    client = cluster.create_client()
+    cluster.start_node(2)
+    wait_until_listed(client, orphan_ids)
+    cluster.kill_node(2)
+    # The node was killed after it had deleted the first of the requested copies.
+    (directory,) = cluster.get_data_directory(2).glob("*/door/entries")
+    copies = EntryCopies(directory.parent)
+    copies.delete_entries(
+        [entry for entry in copies.list_entries() if get_contribution_id(entry) == orphan_ids[0]]
+    )
+    command = ("orphans", "discard", "door", *orphan_ids[:2], "--yes")
+    cluster.start_node(2)
+    wait_until_listed(client, orphan_ids[1:])
+
+    def discard_orphans():  # The answering node may not see node-2 as live yet.
+        return cli.run_command(*command).exit_code == 0 and len(copies.list_entries()) == 1
+
+    wait_until(discard_orphans, **LIMIT)
+    wait_until_listed(client, orphan_ids[2:])
+    assert list(map(get_contribution_id, copies.list_entries())) == orphan_ids[2:]
 
 
 def test_a_second_recovery_keeps_restored_and_undecided_orphans_apart(cli, cluster, orphan_ids):

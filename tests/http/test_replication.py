@@ -6,8 +6,10 @@ import time
 
 import pytest
 
-from refbank import errors
+from refbank import AsyncClient, errors
+from refbank.client import version_source
 from refbank.protocol.manifests import decode_manifest, list_replica_blobs
+from refbank.protocol.transport import NodeUnreachableError
 from refbank.storage.blobs import BlobStore
 
 PATH = "/v1/part-types/published/replica"
@@ -71,3 +73,35 @@ def test_ranges(send_request, admin_client, published_bank):
     for header in (f"bytes={len(content)}-", "bytes=9-5", "bytes=-5", "rows=1-2"):
         response = send_request("GET", path, headers={"Range": header})
         assert response.get_error() == (400, "invalid_input")
+
+
+async def test_an_unreachable_source_gets_only_probes_until_it_answers(
+    shared_cluster, published_bank, tmp_path, monkeypatch
+):
+    def open_behind_firewall(url, method, path, **options):
+        if url == proxy_url:
+            url = shared_cluster.endpoints[0]
+        elif is_blocked:
+            if path != "/health":
+                blocked_urls.append(url)
+            raise NodeUnreachableError(f"{url} did not answer")
+        return open_response(url, method, path, **options)
+
+    monkeypatch.setattr(version_source, "_FAILURE_PENALTY_SECONDS", 0.0)
+    proxy_url, is_blocked, blocked_urls = f"{shared_cluster.endpoints[0]}/proxy", True, []
+    async with AsyncClient([proxy_url], shared_cluster.admin_token) as client, asyncio.timeout(120):
+        open_response = client._connection.transport.open_response
+        client._connection.transport.open_response = open_behind_firewall
+        blobs = BlobStore(tmp_path)
+        source = client.create_version_source("published", blobs)
+        while not (notice := await source.wait_for_head(None, 0)).digest:
+            await asyncio.sleep(0.05)
+        await source.fetch_blobs([notice.digest])
+        assert blocked_urls
+        blocked_urls.clear()
+        blobs.delete(notice.digest)
+        await source.fetch_blobs([notice.digest])
+        assert blocked_urls == [] and blobs.verify(notice.digest)
+        is_blocked = False
+        while source.head_url == proxy_url:
+            await source.wait_for_head(notice.version, 0.05)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import random
@@ -28,6 +29,7 @@ from refbank.protocol.failover import select_error
 from refbank.protocol.heads import InvalidHeadError, read_head_key, read_statement, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
+from refbank.protocol.node_health import Probe
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
 from refbank.protocol.transport import ForeignNodeError, NodeUnreachableError
 from refbank.quorum import is_majority
@@ -48,6 +50,7 @@ _RESPONSE_SECONDS = 5.0  # beyond the requested wait
 _MAX_POLL_SECONDS = 15.0  # a node that fails silently delays a version by this and the above
 _STALE_SECONDS = 15.0  # with an older confirmation, other nodes may know a newer head
 _FAILURE_PENALTY_SECONDS = 10.0
+_PROBE_INTERVAL_SECONDS = 5.0  # for each unreachable node
 _WRONG_BYTES_PENALTY_SECONDS = 600.0
 # A node of this site gets this long to restart or to reach the center again, since otherwise every
 # station fetches its own copy over the plant's link.
@@ -94,6 +97,7 @@ class ClusterVersionSource:
         self._head: HeadResponse | None = None
         self.head_url: str | None = None  # the node that sent it
         self._penalty_ends: dict[str, float] = {}
+        self._unreachable_urls: set[str] = set()  # until they answer a request or a probe
         self._failing_since: dict[str, float] = {}  # for the nodes of this site
         self._locks = WeakValueDictionary[str, asyncio.Lock]()  # by digest
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs)
@@ -101,11 +105,34 @@ class ClusterVersionSource:
     def _penalize_node(self, url: str, seconds: float) -> None:
         self._penalty_ends[url] = max(self._penalty_ends.get(url, 0.0), time.monotonic() + seconds)
 
+    def _record_failure(self, url: str, error: RefbankError) -> None:
+        self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
+        if isinstance(error, NodeUnreachableError):
+            self._unreachable_urls.add(url)
+
+    def _record_probe(self, url: str, probe: Probe) -> None:
+        if not probe.cancelled() and not isinstance(probe.result(), NodeUnreachableError):
+            self._unreachable_urls.discard(url)
+
+    async def _probe_unreachable_nodes(self) -> None:
+        """Behind a firewall, each request to a recommended node would cost a connect timeout."""
+        while True:
+            for url in self._unreachable_urls.intersection(self._list_urls()):
+                probe = self._connection.health.start_probe(url, "http")
+                probe.add_done_callback(functools.partial(self._record_probe, url))
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+
     def _list_urls(self) -> list[str]:
         """Return the cluster's recommendations, then the endpoints; failed nodes come last."""
         sources, now = self._head.sources if self._head else (), time.monotonic()
         urls = dict.fromkeys([*(source.url for source in sources), *self._endpoints])
-        return sorted(urls, key=lambda url: max(self._penalty_ends.get(url, 0.0), now))
+        return sorted(
+            urls,
+            key=lambda url: (
+                max(self._penalty_ends.get(url, 0.0), now),
+                url in self._unreachable_urls,
+            ),
+        )
 
     def _is_at_site(self, url: str) -> bool:
         sources = self._head.sources if self._head else ()
@@ -150,6 +177,7 @@ class ClusterVersionSource:
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )
+            self._unreachable_urls.discard(url)
             # The response may have been delayed, so its arrival does not date it. A node answers
             # before the end of the wait only if something has changed.
             has_changed = head.version > (known_version or 0) or (
@@ -166,7 +194,7 @@ class ClusterVersionSource:
             failure = InvalidHeadError(f"{url} sent an invalid head: {error}")
         except UnavailableError as error:
             failure = error
-        self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
+        self._record_failure(url, failure)
         raise failure
 
     def _proves_replacement(self, error: RefbankError) -> bool:
@@ -261,9 +289,13 @@ class ClusterVersionSource:
     async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
         # The jitter spreads subscribers that one publication has synchronized.
         poll_seconds = _MAX_POLL_SECONDS * random.uniform(0.8, 1.0)
-        self.head_url, head, answered_at, age_seconds = await self._poll_head(
-            known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
-        )
+        probing = asyncio.create_task(self._probe_unreachable_nodes())
+        try:
+            self.head_url, head, answered_at, age_seconds = await self._poll_head(
+                known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
+            )
+        finally:
+            probing.cancel()
         self._head = head
         statement = read_statement(head.signed)
         return HeadNotice(
@@ -313,7 +345,7 @@ class ClusterVersionSource:
                 if url == self.head_url:  # The head has moved on; other nodes would agree.
                     break
             except UnavailableError as error:
-                self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
+                self._record_failure(url, error)
                 reason = str(error)
         raise UnavailableError(f"no node delivered blob {digest}: {reason}")
 
@@ -366,5 +398,6 @@ class ClusterVersionSource:
                         remote = await self._create_remote_blob(url, download.digest)
                         await remote.read_bytes(0, 1)
                         self._penalty_ends.pop(url, None)
+                        self._unreachable_urls.discard(url)
                         self._failing_since.pop(url, None)
                         return url

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
+import aiohttp
 import msgspec
 
 from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
@@ -33,6 +34,7 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\s,;:?#]*)?")
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
+_STALL_SECONDS = 5.0  # without a byte of a response that has begun
 _MAX_FULL_DOWNLOAD_ATTEMPT_COUNT = 3  # Later attempts must overtake the previous ones.
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
@@ -114,13 +116,25 @@ class Connection:
         preferred = [url for url in endpoints if url in preferred_urls]
         is_upload = "chunks" in options and not is_live_part
         silence_seconds = _UPLOAD_SILENCE_TIMEOUT_SECONDS if is_upload else SILENCE_TIMEOUT_SECONDS
+        responses: dict[str, aiohttp.ClientResponse] = {}  # of each URL's current attempt
 
         def list_urls() -> list[str]:
             is_reachable = not all(map(self.health.is_down, preferred))
             urls = self.health.sort_urls(preferred if is_reachable else endpoints, "http")
             return sorted(urls, key=lambda url: url != first_url)
 
+        async def wait_until_stalled(url: str) -> None:
+            """One connection can stall while its node answers probes on another."""
+            previous_bytes = None
+            while True:
+                received_bytes = responses[url].content.total_bytes if url in responses else None
+                if received_bytes is not None and received_bytes == previous_bytes:
+                    return
+                previous_bytes = received_bytes
+                await asyncio.sleep(_STALL_SECONDS)
+
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
+            responses.pop(url, None)
             try:
                 async with self.transport.open_response(
                     url,
@@ -130,6 +144,7 @@ class Connection:
                     is_paced=is_upload,
                     **options,
                 ) as response:
+                    responses[url] = response
                     if "chunks" in options or not (on_progress := options.get("on_progress")):
                         return response.headers, await response.read()
                     on_progress(len(body := bytearray()))
@@ -144,7 +159,12 @@ class Connection:
                 raise UnavailableError(f"{url} refused the request: {error}") from error
 
         return await race_nodes(
-            self.health, "http", list_urls, send_request, silence_timeout_seconds=silence_seconds
+            self.health,
+            "http",
+            list_urls,
+            send_request,
+            silence_timeout_seconds=silence_seconds,
+            wait_until_stalled=wait_until_stalled,
         )
 
     async def close(self) -> None:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 from refbank.concurrency import retry_with_backoff
@@ -56,16 +56,31 @@ async def race_nodes(
     *,
     hedge_seconds: float = math.inf,
     silence_timeout_seconds: float = SILENCE_TIMEOUT_SECONDS,
+    wait_until_stalled: Callable[[str], Coroutine[Any, Any, None]] | None = None,
 ) -> T:
     """Return the first answer of `attempt`, which must be idempotent, from any node.
 
     The next node of `list_urls()` is tried when an attempt is unavailable or its node is silent.
+    A node also counts as silent once `wait_until_stalled` returns for its URL.
     After `hedge_seconds`, two responsive nodes work at once. Raises once every node has failed.
     """
 
     async def track_attempt(url: str) -> T:
         with health.track_request(url, channel):
             return await attempt(url)
+
+    async def watch_attempt(url: str) -> None:
+        if wait_until_stalled is None:
+            return await health.wait_until_silent(url, channel, silence_timeout_seconds)
+        tasks = [
+            asyncio.create_task(health.wait_until_silent(url, channel, silence_timeout_seconds)),
+            asyncio.create_task(wait_until_stalled(url)),
+        ]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
 
     running: dict[str, asyncio.Task[T]] = {}  # oldest first
     watchers: dict[str, asyncio.Task[None]] = {}  # Each is done once its node is silent.
@@ -76,8 +91,7 @@ async def race_nodes(
             now, retry_at = time.monotonic(), math.inf
             if now >= watch_at:
                 for url in running.keys() - watchers.keys():
-                    watching = health.wait_until_silent(url, channel, silence_timeout_seconds)
-                    watchers[url] = asyncio.create_task(watching)
+                    watchers[url] = asyncio.create_task(watch_attempt(url))
                 watch_at = math.inf
             active_count = sum(url not in watchers or not watchers[url].done() for url in running)
             if active_count < (2 if now >= hedge_at else 1):

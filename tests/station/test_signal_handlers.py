@@ -1,8 +1,14 @@
 """A signal handler runs on the thread of the call that it interrupts."""
 
+import contextlib
+import functools
+import itertools
+import sys
+
 import pytest
 
 from refbank import errors
+from refbank.station import running_calls
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer
@@ -86,3 +92,31 @@ def test_a_calibration_within_a_calibration_is_refused(line, station, interrupte
 
     interrupt_call(calls[interrupted], Calibrator, "_delete_unused_files", handle_signal)
     assert calls[write]().threshold == calibration.threshold
+
+
+@pytest.mark.parametrize("method_name", ["inspect_part", "remove_known_defect"])
+def test_a_close_within_the_tracking_of_a_call_releases_the_directory(line, method_name):
+    def handle_signal(signal_index, frame, event, _):
+        """Python runs a signal handler when a function starts, and after a C function."""
+        file_names = [f.f_code.co_filename for f in (frame, frame.f_back)]
+        is_tracking = running_calls.__file__ in file_names
+        if is_tracking and event in ("call", "c_return") and next(event_indices) == signal_index:
+            station.close()
+            raise SystemExit
+
+    line.create_part_type()
+    argument = line.sample_patches(20) if method_name == "inspect_part" else "scratch"
+    for signal_index in itertools.count():
+        station, event_indices = line.open_station(scoring="cluster"), itertools.count()
+        try:
+            with contextlib.suppress(errors.NotFoundError):
+                sys.setprofile(functools.partial(handle_signal, signal_index))
+                getattr(station, method_name)(argument)
+        except SystemExit:
+            line.open_station(scoring="cluster").close()
+        else:
+            break
+        finally:
+            sys.setprofile(None)
+            station.close()
+    assert signal_index > 0

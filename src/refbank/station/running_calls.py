@@ -2,9 +2,8 @@
 
 from __future__ import annotations
 
-import contextlib
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import TypeVar
 
 from refbank.errors import InvalidInputError
@@ -31,17 +30,9 @@ class RunningCalls:
     """Thread-safe without a shared lock, which a forked child could inherit while it is held."""
 
     def __init__(self) -> None:
-        self._thread_ids: dict[threading.Event, int] = {}  # by the event that ends the call
+        self._call_locks: set[threading.Lock] = set()  # Each is held during one tracked call.
         self._deferred: dict[int, Callable[[], None]] = {}  # by thread ID
         self._thread_state = _ThreadState()
-
-    def _is_within_call(self) -> bool:
-        is_tracked = threading.get_ident() in self._thread_ids.copy().values()
-        return is_tracked or self._thread_state.call_lock.locked()
-
-    def _run_deferred_callback(self) -> None:
-        if threading.get_ident() in self._deferred and not self._is_within_call():
-            self._deferred.pop(threading.get_ident(), lambda: None)()
 
     def run_call(self, function: Callable[[], T]) -> T:
         """Run a call that `defer_callback` sees, but that `wait_for_calls` does not wait for."""
@@ -51,26 +42,32 @@ class RunningCalls:
             with self._thread_state.call_lock:
                 return function()
         finally:
-            self._run_deferred_callback()
+            self._deferred.pop(threading.get_ident(), lambda: None)()
 
-    @contextlib.contextmanager
-    def track_call(self) -> Iterator[None]:
-        """The caller checks within this block that the Station is open."""
-        finished = threading.Event()
-        try:
-            self._thread_ids[finished] = threading.get_ident()
-            yield
-        finally:
-            finished.set()
-            self._thread_ids.pop(finished, None)
-            self._run_deferred_callback()
+    def run_tracked_call(self, function: Callable[[], T]) -> T:
+        """Run a call that `wait_for_calls` waits for. `function` checks that the Station is open.
+
+        A signal handler's exception can skip the cleanup of a generator, but not of a lock.
+        """
+        lock = threading.Lock()
+
+        def run_with_lock() -> T:
+            try:
+                with lock:
+                    self._call_locks.add(lock)
+                    return function()
+            finally:
+                self._call_locks.discard(lock)
+
+        return self.run_call(run_with_lock)
 
     def defer_callback(self, callback: Callable[[], None]) -> bool:
         """Return whether this thread is within a call. If so, that call ends with `callback`."""
-        if is_within_call := self._is_within_call():
+        if is_within_call := self._thread_state.call_lock.locked():
             self._deferred[threading.get_ident()] = callback
         return is_within_call
 
     def wait_for_calls(self) -> None:
-        for finished in self._thread_ids.copy():
-            finished.wait()
+        for lock in self._call_locks.copy():
+            with lock:
+                pass

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import contextlib
 import dataclasses
 import functools
 import logging
 import os
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import IO, Concatenate, ParamSpec, Self, TypeVar
 
@@ -66,6 +65,18 @@ def _defer_close(
     @functools.wraps(method)
     def run_method(self: Station, /, *arguments: P.args, **options: P.kwargs) -> T:
         return self._calls.run_call(lambda: method(self, *arguments, **options))
+
+    return run_method
+
+
+def _track_call(
+    method: Callable[Concatenate[Station, P], T],
+) -> Callable[Concatenate[Station, P], T]:
+    """Like `_defer_close`, and another thread's `close` waits for `method` too."""
+
+    @functools.wraps(method)
+    def run_method(self: Station, /, *arguments: P.args, **options: P.kwargs) -> T:
+        return self._calls.run_tracked_call(lambda: method(self, *arguments, **options))
 
     return run_method
 
@@ -175,12 +186,6 @@ class Station:
     def _check_writable(self) -> None:
         self._check_open()
         self._components.database.check_not_reentrant()
-
-    @contextlib.contextmanager
-    def _keep_open(self) -> Iterator[None]:
-        with self._calls.track_call():
-            self._check_open()
-            yield
 
     @_defer_close
     def wait_until_ready(self, timeout_seconds: float = 300.0) -> None:
@@ -362,9 +367,13 @@ class Station:
         ) as export:
             properties, imported = components.database.read_properties(), export.header.calibration
             calibration_export.check_origin(export.header, properties, allow_other_station)
-            with self._keep_open():
-                for defect in export.read_defects():  # first, so that no part passes without them
+
+            def import_defects() -> None:
+                self._check_open()
+                for defect in export.read_defects():
                     components.known_defects.import_defect(*defect)
+
+            self._calls.run_tracked_call(import_defects)  # first: no part may pass without them
             cluster_bank = dataclasses.replace(
                 components.bank,
                 scorer=components.paths.cluster_scorer,
@@ -374,6 +383,7 @@ class Station:
                 export.read_parts(), dimension, imported, cluster_bank
             )
 
+    @_track_call
     def inspect_part(
         self,
         patches: ArrayLike,
@@ -392,29 +402,27 @@ class Station:
         """
         components = self._components
         valid_part_id = None
-        with self._calls.track_call():
-            try:
-                self._check_open()
-                valid_part_id = validate_part_id(part_id)
-                part = convert_to_part(patches, "patches")
-                with quote_shape(part.shape, "patches"):
-                    verdict = components.inspector.inspect_part(
-                        part, top_count, above_threshold_only, validate_timeout(timeout_seconds)
-                    )
-                verdict = components.monitor.check_part(part, verdict)
-            except Exception as error:  # The line needs an outcome for every part.
-                if not isinstance(error, RefbankError):
-                    logger.exception("the inspection failed")
-                verdict = Verdict(
-                    outcome="not_inspected", reason=f"{type(error).__name__}: {error}"
+        try:
+            self._check_open()
+            valid_part_id = validate_part_id(part_id)
+            part = convert_to_part(patches, "patches")
+            with quote_shape(part.shape, "patches"):
+                verdict = components.inspector.inspect_part(
+                    part, top_count, above_threshold_only, validate_timeout(timeout_seconds)
                 )
-            components.outcomes.add_outcome(verdict.outcome)
-            cluster_id = get_cluster_id(components.binding.identity)
-            components.audit.add_record(
-                create_record(verdict, valid_part_id, self._clock(), cluster_id)
-            )
+            verdict = components.monitor.check_part(part, verdict)
+        except Exception as error:  # The line needs an outcome for every part.
+            if not isinstance(error, RefbankError):
+                logger.exception("the inspection failed")
+            verdict = Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
+        components.outcomes.add_outcome(verdict.outcome)
+        cluster_id = get_cluster_id(components.binding.identity)
+        components.audit.add_record(
+            create_record(verdict, valid_part_id, self._clock(), cluster_id)
+        )
         return verdict
 
+    @_track_call
     def add_known_defect(
         self,
         patches: ArrayLike,
@@ -424,22 +432,24 @@ class Station:
     ) -> None:
         """Register a defective part that fails now. While it would pass, no part passes."""
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
-        with self._keep_open():
-            defect_id = validate_name(defect_id, "defect_id")
-            part = convert_to_part(patches, "patches")
-            with quote_shape(part.shape, "patches"):
-                verdict = components.inspector.inspect_part(part, None, False, timeout_seconds)
-            rows = convert_to_rows(part, name="patches")
-            components.known_defects.add_defect(defect_id, rows, verdict)
+        self._check_open()
+        defect_id = validate_name(defect_id, "defect_id")
+        part = convert_to_part(patches, "patches")
+        with quote_shape(part.shape, "patches"):
+            verdict = components.inspector.inspect_part(part, None, False, timeout_seconds)
+        rows = convert_to_rows(part, name="patches")
+        components.known_defects.add_defect(defect_id, rows, verdict)
 
+    @_track_call
     def override_known_defect(self, defect_id: str) -> None:
         """Let parts pass although this defect would. The override ends once it fails again."""
-        with self._keep_open():
-            self._components.known_defects.override_defect(defect_id)
+        self._check_open()
+        self._components.known_defects.override_defect(defect_id)
 
+    @_track_call
     def remove_known_defect(self, defect_id: str) -> None:
-        with self._keep_open():
-            self._components.known_defects.remove_defect(defect_id)
+        self._check_open()
+        self._components.known_defects.remove_defect(defect_id)
 
     @_defer_close
     def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:

@@ -317,3 +317,12 @@ def test_a_malformed_header_of_a_multipart_field_is_invalid_input(service):
     headers = {"Content-Type": "multipart/form-data; boundary=b"}
     with service.run_process():
         service.call("/v1/calibrate", body, status=400, headers=headers)
+
+
+def test_a_start_deletes_the_exports_that_a_crash_has_left(service):
+    directory = service.token_path.parent
+    for name in ("export-a/tmp1.partial", "export-b/calibration.zip", "export-c/notes.txt"):
+        (directory / name).parent.mkdir(parents=True)
+        (directory / name).touch()
+    with service.run_process():
+        assert [path.name for path in directory.glob("export-*")] == ["export-c"]

@@ -11,6 +11,7 @@ import signal
 import ssl
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from aiohttp import web
 
@@ -23,6 +24,7 @@ from refbank.station.service.config import ServiceConfig, provide_api_token
 from refbank.station.service.log_queue import queue_log_records
 from refbank.station.service.sync_schedule import run_syncs
 from refbank.station.station import INSPECTION_TIMEOUT_SECONDS, Station
+from refbank.system.files import AtomicFile
 from refbank.system.memory import reuse_request_buffers
 
 _INSPECTION_THREAD_COUNT = 16
@@ -41,6 +43,14 @@ def open_station(client: Client, config: ServiceConfig) -> Station:
         state_directory=config.state_directory,
         **config.get_station_options(),
     )
+
+
+def _delete_abandoned_exports(state_directory: Path) -> None:
+    """Delete what a crash during `GET /v1/calibration` has left, before or after its rename."""
+    for pattern in ("calibration.zip", f"*{AtomicFile.SUFFIX}"):
+        paths = state_directory.glob(f"{TEMPORARY_PREFIX}*/{pattern}")
+        for directory in {path.parent for path in paths}:
+            shutil.rmtree(directory)
 
 
 def _create_ssl_context(config: ServiceConfig) -> ssl.SSLContext | None:
@@ -88,8 +98,7 @@ def run_service(config: ServiceConfig) -> None:
         stack.enter_context(queue_log_records())
         client = stack.enter_context(Client.from_config(config.client_config))
         station = stack.enter_context(open_station(client, config))
-        for path in config.state_directory.glob(f"{TEMPORARY_PREFIX}*/calibration.zip"):
-            shutil.rmtree(path.parent)  # left by a crash
+        _delete_abandoned_exports(config.state_directory)
         executor = stack.enter_context(ThreadPoolExecutor(_INSPECTION_THREAD_COUNT, "inspection"))
         gc.freeze()
         api = StationApi(station, config.state_directory, executor)

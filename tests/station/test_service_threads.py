@@ -100,3 +100,34 @@ def test_stalled_log_blocks_no_caller(monkeypatch):
         logging.getLogger("refbank").error("message")
         resumed.set()
     assert (True, "message") in results
+
+
+@pytest.mark.parametrize("timeout_seconds", [0.05, 3600])
+async def test_the_wait_for_a_thread_counts_toward_the_timeout(
+    line, station, monkeypatch, encode_npy, timeout_seconds
+):
+    def inspect_after_stall(part, **options):
+        timeouts.append(options["timeout_seconds"])
+        if options["part_id"] == "first":
+            stalled.set()
+            resumed.wait()
+        return inspect_part(part, **options)
+
+    def send_part(**query):
+        return asyncio.ensure_future(client.post("/v1/inspect", data=body, params=query))
+
+    stalled, resumed, timeouts = threading.Event(), threading.Event(), []
+    inspect_part, body = station.inspect_part, encode_npy(line.sample_patches(20))
+    monkeypatch.setattr(station, "inspect_part", inspect_after_stall)
+    async with serve_station(line, station) as client:
+        try:
+            first = send_part(part_id="first")
+            assert await asyncio.to_thread(stalled.wait, HANG_TIMEOUT_SECONDS)
+            second = send_part(part_id="second", timeout_seconds=timeout_seconds)
+            if timeout_seconds < 1:
+                await asyncio.wait_for(second, HANG_TIMEOUT_SECONDS)
+        finally:
+            resumed.set()
+        assert (await first).status == (await second).status == 200
+    assert timeouts[1] < timeout_seconds
+    assert [record.outcome for record in station.list_verdicts("second")] == ["not_inspected"]

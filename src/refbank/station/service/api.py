@@ -85,9 +85,19 @@ class StationApi:
         started_at = time.perf_counter()
         part = EncodedPart(await read_body(request, MAX_BODY_BYTES), query)
         options = _get_options(query, "include_distances")
-        verdict = await asyncio.get_running_loop().run_in_executor(
-            self.inspection_executor, functools.partial(self.station.inspect_part, part, **options)
-        )
+        deadline = time.monotonic() + query.timeout_seconds
+
+        def inspect_until_deadline() -> Verdict:
+            options["timeout_seconds"] = max(deadline - time.monotonic(), 0.0)
+            return self.station.inspect_part(part, **options)
+
+        submitted = self.inspection_executor.submit(inspect_until_deadline)
+        future = asyncio.wrap_future(submitted)
+        await asyncio.wait([future], timeout=query.timeout_seconds)
+        if submitted.cancel():  # No thread became free. The audit trail still gets a verdict.
+            verdict = await self.threads.run_call(inspect_until_deadline)
+        else:
+            verdict = await future
         self.metrics.record_verdict(verdict, time.perf_counter() - started_at)
         if query.include_distances:
             return verdict

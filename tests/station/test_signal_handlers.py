@@ -3,15 +3,21 @@
 import contextlib
 import functools
 import itertools
+import queue
 import sys
+import threading
 
 import pytest
 
 from refbank import errors
 from refbank.station import running_calls
+from refbank.station.audit.crash_log import read_all_records
+from refbank.station.audit.records import create_record
+from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer
+from refbank.station.results import Verdict
 
 WRITES = {
     "approve": lambda station, _, patches: station.add_approved_patches(patches),
@@ -120,3 +126,28 @@ def test_a_close_within_the_tracking_of_a_call_releases_the_directory(line, meth
             sys.setprofile(None)
             station.close()
     assert signal_index > 0
+
+
+def test_an_interrupted_audit_record_affects_no_later_one(tmp_path):
+    def handle_signal(signal_index, event_indices, _, event, __):
+        if event in ("call", "c_return") and next(event_indices) == signal_index:
+            raise KeyboardInterrupt
+
+    def add_records():
+        for signal_index in itertools.count():
+            trail.add_record(create_record(verdict, "complete", signal_index, None))
+            record = create_record(verdict, "interrupted", signal_index, None)
+            try:
+                sys.setprofile(functools.partial(handle_signal, signal_index, itertools.count()))
+                trail.add_record(record)
+                sys.setprofile(None)
+            except KeyboardInterrupt:
+                continue
+            trail.close()
+            record_counts.put(signal_index + 1)
+            return
+
+    trail, record_counts = AuditTrail(tmp_path, "door", 2**30), queue.SimpleQueue()
+    verdict = Verdict(outcome="not_inspected", reason="no node answered")
+    threading.Thread(target=add_records, daemon=True).start()
+    assert record_counts.get(timeout=60) == len(read_all_records(tmp_path, "complete", 1000)) > 1

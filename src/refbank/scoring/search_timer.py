@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 
 from refbank.search import Cancellation
+from refbank.system.conditions import InterruptibleCondition
 
 _MAX_SLEEP_SECONDS = 60.0
 
@@ -17,7 +18,7 @@ class SearchTimer:
     """Thread-safe. Its thread wakes only at a deadline, and ends once no search is running."""
 
     def __init__(self) -> None:
-        self._changed = threading.Condition()
+        self._changed = InterruptibleCondition()
         self._deadlines: dict[Cancellation, float] = {}
         self._wakes_at: float | None = None  # None without a thread
 

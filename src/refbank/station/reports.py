@@ -21,6 +21,7 @@ from refbank.protocol.stations import (
     StationReport,
 )
 from refbank.station.state_files import read_state_file, write_state_file
+from refbank.system.conditions import InterruptibleCondition
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +57,7 @@ class ReportSender:
             self.previous_session_ids = read_state_file(path, tuple[str, ...]) or ()
             session_ids = (*self.previous_session_ids, self._session_id)
             write_state_file(path, session_ids[-MAX_SESSION_COUNT:])
-        self._changed = threading.Condition()
+        self._changed = InterruptibleCondition()
         self._is_requested, self._is_stopping = True, False
         self.has_concurrent_session = False
         self._thread = threading.Thread(target=self._run_loop, name="refbank-reports", daemon=True)

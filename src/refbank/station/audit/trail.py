@@ -6,6 +6,7 @@ import collections
 import contextlib
 import itertools
 import logging
+import os
 import sqlite3
 import threading
 import time
@@ -18,6 +19,7 @@ from refbank.station.audit.records import VerdictRecord, validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter
 from refbank.station.disk_worker import DiskWorker, StalledDiskError
 from refbank.station.sqlite_reads import confirm_corruption
+from refbank.system.conditions import InterruptibleCondition
 
 DEFAULT_AUDIT_BUDGET_BYTES = 2 * 2**30
 _MAX_QUEUED_COUNT = 100_000  # 14 hours at 2 parts a second
@@ -44,8 +46,8 @@ class AuditTrail:
         self._queue = collections.deque(read_unstored_records(directory))
         self._crash_log = CrashLog(directory, len(self._queue))
         self._log_writer = DiskWorker("log a verdict")
-        self._changed, self._is_stopping = threading.Condition(), False
-        self._stored_count = 0
+        self._changed, self._is_stopping = InterruptibleCondition(), False
+        self._stored_count, self._process_id = 0, os.getpid()
         self.dropped_count = 0  # records that found the queue full
         self.error: str | None = None  # why the last write failed
         self._thread = threading.Thread(target=self._run_loop, name="refbank-audit", daemon=True)
@@ -64,7 +66,8 @@ class AuditTrail:
 
     def add_record(self, record: VerdictRecord) -> None:
         """Return once the operating system has the record. Never waits for a sync."""
-        if not self._thread.is_alive():  # The trail is closed, or belongs to a parent process.
+        # In Python 3.11, a KeyboardInterrupt within `Thread.is_alive` marks the thread as ended.
+        if self._is_stopping or os.getpid() != self._process_id:
             return
         with self._changed:
             if len(self._queue) >= _MAX_QUEUED_COUNT:

@@ -51,6 +51,7 @@ from refbank.station.replica.status import ReplicaStatus
 from refbank.station.replica.subscriber import StationSubscriber
 from refbank.storage.blobs import BlobStore
 from refbank.system.clock import read_uptime_seconds
+from refbank.system.conditions import InterruptibleCondition
 from refbank.system.files import create_directory
 from refbank.system.memory import release_free_memory
 
@@ -129,7 +130,7 @@ class StationReplica:
         self._loaded_digests: list[str] = []
         self._recorded_at = self._scrubbed_at = time.monotonic()
         self._scorer: tuple[LocalScorer, str | None] | None = None  # with its cluster's ID
-        self._changed = threading.Condition()
+        self._changed = InterruptibleCondition()
         self._status = ReplicaStatus(behind_since=time.monotonic(), polled_at=time.monotonic())
         self._loop = create_event_loop()
         self._listener: asyncio.Future[VersionListener] = self._loop.create_future()

@@ -22,3 +22,10 @@ tests/station/test_restores.py.
 **A withdrawal that names only rows** still escaped if it was presented after the resend, as a tester read. The station
 now finds those rows in the resend by their fingerprints, and withdraws them there. Test:
 `test_a_lost_row_withdrawal_applies_to_an_earlier_resend_under_another_id`.
+
+**A withdrawal from a held upload** still escaped, as another tester showed with a recovery on real processes: the
+station asked only for the withdrawals of acknowledged uploads. It now asks for those of lost held ones too. It also
+repeats row withdrawals in an upload that is still held, because the approval may precede its next sync. Test:
+`test_a_withdrawal_from_a_lost_held_upload_applies_to_a_resend_under_another_id`.
+
+**Limit.** If the withdrawal is presented after the resend, only the station can relate the two, at its next sync.

@@ -353,6 +353,39 @@ def test_a_lost_row_withdrawal_applies_to_an_earlier_resend_under_another_id(
     assert line.compute_distances(healthy) == 0
 
 
+@pytest.mark.parametrize("is_resent_first", [False, True])
+def test_a_withdrawal_from_a_lost_held_upload_applies_to_a_resend_under_another_id(
+    clientless_line, clusters, is_resent_first
+):
+    line = clientless_line
+    first, second = line.sample_patches(1, 2000), line.sample_patches(1, 4000)
+    healthy = line.sample_patches(100, -1000)
+    clusters.run_command("backup", "backup")
+    with clusters.open_station() as station:
+        batch_ids = [station.add_approved_patches(rows) for rows in (first, second, healthy)]
+        assert station.sync_contributions() == []
+        station.withdraw_batch(batch_ids[0], reason="a defect")
+    (held,) = line.client.list_held_contributions(line.part_type)
+    # A summary starts with its farthest row, which is `second`.
+    selection = RowSelection(contribution_id=held.contribution_id, row_indices=(0,))
+    line.client.withdraw_rows(line.part_type, [selection], reason="a defect")
+    clusters.run_command("backup", "late")
+
+    clusters.restore_backup("backup")
+    if is_resent_first:
+        with clusters.open_station() as station:
+            assert station.sync_contributions() == []
+    clusters.run_command("restore", "late")
+    with clusters.open_station() as station:
+        assert station.sync_contributions() == []
+    (resent,) = line.client.list_held_contributions(line.part_type)
+    assert resent.contribution_id != held.contribution_id
+    receipt = line.client.approve_contribution(line.part_type, resent.contribution_id)
+    line.client.wait_until_published(receipt)
+    assert line.compute_distances(np.concatenate([first, second])).min() > 1000
+    assert line.compute_distances(healthy).max() < 1
+
+
 def take_snapshot(cluster, snapshot_directory):
     cluster.stop_node(0)
     subprocess.run(["cp", "-a", cluster.get_data_directory(0), snapshot_directory], check=True)

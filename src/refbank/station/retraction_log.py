@@ -52,19 +52,25 @@ def repeat_retraction(
     return result if isinstance(result, ContributionRecord) else record
 
 
+def send_withdrawal(
+    client: Client, part_type: str, item: Withdrawal, timeout_seconds: float
+) -> None:
+    client.withdraw_rows(
+        part_type,
+        [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
+        reason=item.reason,
+        approval=item.approval,
+        timeout_seconds=timeout_seconds,
+    )
+
+
 def repeat_withdrawal(
     client: Client, record: ContributionRecord, item: Withdrawal, timeout_seconds: float
 ) -> None:
     """Repeat `item` if a restore has removed it from `record`."""
     is_recorded = set(item.row_indices).issubset(record.list_withdrawn_rows())
     if not is_recorded and record.retracted_version is None:
-        client.withdraw_rows(
-            record.receipt.part_type,
-            [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
-            reason=item.reason,
-            approval=item.approval,
-            timeout_seconds=timeout_seconds,
-        )
+        send_withdrawal(client, record.receipt.part_type, item, timeout_seconds)
 
 
 class RetractionLog:

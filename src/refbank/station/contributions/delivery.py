@@ -109,7 +109,9 @@ class Delivery:
         """Learn which entries are acknowledged, retracted or reviewed, and which are lost."""
         self.read_ledger(reader, head, starts_sync=True)
         for entry in self._outbox.list_entries():
-            for digest in entry.superset_digests if entry.was_acknowledged else ():
+            for digest in (
+                entry.superset_digests if entry.was_acknowledged or entry.was_held else ()
+            ):
                 self._adopt_lost_withdrawals(digest)
         self._apply_removals()
         for listed_entry in self._outbox.list_entries():
@@ -338,7 +340,7 @@ class Delivery:
         if self._has_unmatched_retraction(entry):
             self._retractions.quarantine_entries([entry])
         elif not self._settle_entry(entry):
-            if entry.was_acknowledged:
+            if entry.was_acknowledged or entry.was_held:
                 self._adopt_lost_withdrawals(entry.digest)
                 entry = self._outbox.read_entry(entry.entry_id)
             replacement = self._outbox.replace_entry(

@@ -31,7 +31,7 @@ from refbank.station.contributions.row_origins import read_row_origins
 from refbank.station.contributions.untracked_contributions import ForeignContributions
 from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.retraction_log import RetractionLog, repeat_withdrawal
+from refbank.station.retraction_log import RetractionLog, repeat_withdrawal, send_withdrawal
 
 _ANNOUNCED_BATCH_COUNT = 256  # The cluster keeps four times as many for each station ID.
 
@@ -275,7 +275,7 @@ class BatchWithdrawals:
         withdrawals, resent = list_row_withdrawals(self._database), dict[str, set[Withdrawal]]()
         entries = self._outbox.list_entries() if withdrawals else []
         by_digest = {entry.digest: entry for entry in entries}
-        for entry in (entry for entry in entries if entry.digest in self._ledger.records):
+        for entry in (entry for entry in entries if self._ledger.is_stored(entry.digest)):
             for digest in withdrawals.keys() & by_digest.keys() & {*entry.superset_digests}:
                 for item in withdrawals[digest]:
                     fingerprints, _ = self._find_rows(item, by_digest[digest])
@@ -289,6 +289,16 @@ class BatchWithdrawals:
                         )
                         resent.setdefault(entry.digest, set()).add(translated)
         return resent
+
+    def _repeat_withdrawal(self, digest: str, item: Withdrawal) -> None:
+        """A held upload gets it too, since its approval may precede the next sync."""
+        bank = self._bank
+        if record := self._ledger.records.get(digest):
+            repeat_withdrawal(bank.client, record, item, bank.timeout_seconds)
+            return
+        deferred = self._ledger.reviews[digest].withdrawals
+        if set(item.row_indices).difference(*(other.row_indices for other in deferred)):
+            send_withdrawal(bank.client, bank.part_type, item, bank.timeout_seconds)
 
     def _may_send(self, key: Hashable) -> bool:
         return not self._is_cluster_unavailable and key not in self._overloaded_keys
@@ -328,12 +338,11 @@ class BatchWithdrawals:
             list_row_withdrawals(self._database),
             self._list_resent_withdrawals(),
         )
-        bank, records = self._bank, self._ledger.records
-        for digest in known.keys() & records.keys():
+        for digest in filter(self._ledger.is_stored, known):
             for item in known[digest]:
                 if self._may_send(item.withdrawal_id):
                     with self._record_failure(item.withdrawal_id):
-                        repeat_withdrawal(bank.client, records[digest], item, bank.timeout_seconds)
+                        self._repeat_withdrawal(digest, item)
         newest_ids = list(list_withdrawn_batches(self._database))[-_ANNOUNCED_BATCH_COUNT:]
         key = "announcements"
         with self._record_failure(key), contextlib.suppress(NotFoundError):  # from an older node

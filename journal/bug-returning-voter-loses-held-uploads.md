@@ -22,3 +22,7 @@ stations resend them. A repeated withdrawn approval applies only to uploads that
 
 **Tests.** `test_lost_decisions.py`, and the case `stopped` of
 `test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor`, which no longer resends the upload.
+
+**A revoked credential** was still listed as the station `unknown`, as a tester of this fix saw in every run: the repeated
+revocation had recorded its ID first. The old store's record now replaces that placeholder, and stays revoked. Test:
+`test_a_credential_that_was_revoked_by_its_id_is_listed_in_full`.

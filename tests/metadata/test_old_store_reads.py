@@ -45,7 +45,9 @@ def voter(create_cluster):
     archive = archives.open_directory.return_value
     archive.coordinator.transact.return_value.records = {}
     archive.copies.write_entries = entries.extend
-    decisions = lost_decisions.LostDecisions(config, AsyncMock(catalog=catalog), archives)
+    coordinator = AsyncMock(catalog=catalog)
+    coordinator.transact.return_value.records = {}
+    decisions = lost_decisions.LostDecisions(config, coordinator, archives)
 
     async def repeat_retractions():
         await decisions.repeat_decisions()

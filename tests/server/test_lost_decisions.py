@@ -9,6 +9,7 @@ import pytest
 
 from refbank.banks.store import PartTypeStore
 from refbank.errors import UnavailableError
+from refbank.protocol.credentials import create_credential, create_unlisted_credential
 from refbank.protocol.ledger import Withdrawal, compute_contribution_id
 from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import HeldContribution
@@ -16,6 +17,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.archive.collection import GarbageCollector
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster import keys
+from refbank.server.cluster.administration import list_credentials, revoke_credential
 from refbank.server.ingest import lost_decisions
 from refbank.server.ingest.reviews import Reviews
 from refbank.server.ingest.station_uploads import StationUploads
@@ -171,3 +173,16 @@ async def test_withdrawn_approvals_are_repeated(nodes, create_voter):
     reviews = await StationUploads(nodes[0].archive, nodes[0].ingest).list_reviews("s")
     assert reviews.withdrawn_approvals == [approval]
     assert await nodes[0].read_record(keys.format_quota_key("p", "s"))
+
+
+@pytest.mark.parametrize("is_revoked_in_old_store", [False, True])
+async def test_a_credential_that_was_revoked_by_its_id_is_listed_in_full(
+    nodes, create_voter, is_revoked_in_old_store
+):
+    coordinator, credential = nodes[0].coordinator, create_credential("admin", "second-admin")
+    revoked, key = msgspec.structs.replace(credential, revoked=True), credential.credential_id
+    old = revoked if is_revoked_in_old_store else credential
+    voter = await create_voter({keys.CREDENTIALS + key: old})
+    await revoke_credential(coordinator, key, create_unlisted_credential(key))
+    await voter.repeat_decisions()
+    assert await list_credentials(coordinator) == [revoked]

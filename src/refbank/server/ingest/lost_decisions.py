@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 
 from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.credentials import UNLISTED_SUBJECT
 from refbank.protocol.part_type_ids import compute_current_generation, parse_generation
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -131,10 +132,14 @@ async def _repeat_withdrawn_approvals(
 
 
 async def _restore_credentials(coordinator: Coordinator, old_records: Mapping[str, Record]) -> None:
-    current = await coordinator.transact(reads=[keys.CREDENTIALS])
+    result = await coordinator.transact(reads=[keys.CREDENTIALS])
+    current = {item.credential_id: item for item in decode_credentials(result.records)}
     for credential in decode_credentials(old_records):
-        if keys.CREDENTIALS + credential.credential_id not in current.records:
+        if (listed := current.get(credential.credential_id)) is None:
             await restore_credential(coordinator, credential)
+        elif listed.revoked and listed.subject == UNLISTED_SUBJECT != credential.subject:
+            # A revocation has recorded only its ID.
+            await restore_credential(coordinator, msgspec.structs.replace(credential, revoked=True))
 
 
 def find_part_type_id(catalog: Catalog, name: str, old_records: Mapping[str, Record]) -> str | None:

@@ -8,6 +8,7 @@ import logging
 import shutil
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import NoReturn
 from urllib.parse import urlsplit
 
@@ -83,6 +84,18 @@ async def clear_space_alarms(etcd: EtcdProcess) -> None:
         await etcd.post_request("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
 
 
+def _delete_etcd_data(directory: Path) -> None:
+    """Delete `directory`, or only its contents if it is a symbolic link or a mount point."""
+    if not (directory.is_symlink() or directory.is_mount()):
+        shutil.rmtree(directory)
+        return
+    for path in directory.iterdir():
+        if not path.is_dir():
+            path.unlink()
+        elif path.name != "lost+found":
+            shutil.rmtree(path)
+
+
 class EtcdMember:
     def __init__(
         self,
@@ -143,7 +156,7 @@ class EtcdMember:
         trigger_failpoint("rejoin-after-removal")
         # Until here, the old directory may be the best copy left for disaster recovery.
         if self.directory.exists():
-            await asyncio.to_thread(shutil.rmtree, self.directory)
+            await asyncio.to_thread(_delete_etcd_data, self.directory)
         members = await self._cluster.add_learner(self._peer_url)
         trigger_failpoint("rejoin-after-learner")
         return self._create_learner_origin(members)

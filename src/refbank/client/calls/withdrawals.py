@@ -2,7 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -10,6 +11,7 @@ import numpy as np
 
 from refbank.client.calls.base import create_message, explain_missing_endpoint
 from refbank.client.calls.ledger import LedgerCalls
+from refbank.errors import InvalidInputError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import PendingRemovals
@@ -25,6 +27,16 @@ from refbank.protocol.withdrawals import (
 
 def _convert_indices(value: Any) -> object:
     return value.tolist() if isinstance(value, np.ndarray | np.generic) else list(value)
+
+
+@contextlib.contextmanager
+def _explain_recorded_selections(recorded_count: int) -> Iterator[None]:
+    try:
+        yield
+    except InvalidInputError as error:
+        if recorded_count:  # Its type alone would claim that nothing was stored.
+            error.args = (f"{error}; contributions[:{recorded_count}] are already withdrawn",)
+        raise
 
 
 class WithdrawalCalls(LedgerCalls):
@@ -60,13 +72,13 @@ class WithdrawalCalls(LedgerCalls):
         total = WithdrawalResult(contribution_ids=[], held_ids=[])
         selections = msgspec.to_builtins(list(contributions), enc_hook=_convert_indices)
         for start in range(0, len(selections), size):
-            message = create_message(
-                WithdrawalRequest,
-                reason=reason,
-                contributions=selections[start : start + size],
-                approval=msgspec.to_builtins(approval),
-            )
-            with explain_missing_endpoint():
+            with _explain_recorded_selections(start), explain_missing_endpoint():
+                message = create_message(
+                    WithdrawalRequest,
+                    reason=reason,
+                    contributions=selections[start : start + size],
+                    approval=msgspec.to_builtins(approval),
+                )
                 result = await self._request_ledger(
                     part_type, "POST", path, WithdrawalResult, timeout_seconds, message=message
                 )

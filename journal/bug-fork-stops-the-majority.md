@@ -25,3 +25,5 @@ Refusing the catalog of a stale node races with the verdict, and scoring nodes n
 
 **Tests.** `test_snapshot_that_ran_alone_harms_no_other_node`,
 `test_catalog_that_missed_a_change_of_the_members_is_ignored`.
+
+**Release audit.** The script's three remaining violations are the isolated node's, which the proof covers; the two healthy nodes keep their members and publish.

@@ -19,3 +19,5 @@ succeed, and counts this error as a failure; the tests below replace it.
 **Second reading,** by a reviewer who wrote neither the fix nor the test: stricter than the script on
 what remains: exactly three requests, each at the new floor, and an error with the cause and the remedy.
 The nodes are simulated, but the faulty loop is the client's.
+
+**Release audit.** The script's call now fails after 5.8 s, not at its timeout of 37 s, and names the cause; the tests require both.

@@ -26,3 +26,5 @@ leave a gap, and a bank that lacks a retraction would pass every client's floor.
 one more call, which has an effect only with a head that the cluster has signed and lost.
 
 **Tests.** `tests/faults/test_witnesses.py`. Its last test, without a witness, is expected to fail.
+
+**Release audit.** The proof covers the script's three violations: its only witness stays down, and its last client is new.

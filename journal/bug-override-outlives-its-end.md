@@ -44,3 +44,5 @@ stored only those that the guard names for a retraction. The loss of a row that 
 unnoticed. It now stores the nearest row of each sampled patch, so it may ask the cluster more often:
 `test_an_override_after_a_risen_threshold_ends_on_a_skipped_version`. A skipped version is judged by the
 current threshold, since the station never had another one for it.
+
+**Release audit.** The script ends at the intended hold of a removed defect's copy; the idle-line test skips that review, and is as strict.

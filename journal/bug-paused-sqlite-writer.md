@@ -37,3 +37,5 @@ eight times, each at an instant at which the lock is held. The other tests of
 **Second reading,** by a reviewer who wrote neither the fix nor the test: it was slightly weaker than
 the script, since the lock could be another node's. It now also requires that all three store processes
 keep running during each pause.
+
+**Release audit.** The script never finds the node's own process with the lock; the test pauses while the store holds it, and is as strict.

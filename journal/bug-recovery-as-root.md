@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_another_user_than_the_nodes_is_refused`.
+
+**Release audit.** The test was weaker than the script, and now also requires unchanged files. On another user's real files, root's `recover` and `mark-stale` were refused and changed nothing; the script could not start its unprivileged nodes.

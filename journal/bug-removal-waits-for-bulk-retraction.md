@@ -26,3 +26,5 @@ with the tail.
 **Second reading,** by a reviewer who wrote neither the fix nor the tests: that of the single retraction
 is stricter than its script. Those of the withdrawal did not require that the retraction was still
 deferred in the version that applies the withdrawal; the first now does.
+
+**Release audit.** The script's setup fails because one version now applies its whole bulk retraction; the tests force the split, and allow no later version.

@@ -37,3 +37,5 @@ tests/cli/test_large_vector_ids.py.
 
 **Open.** IDs are reused if a node of the storage group runs 0.4.0 at that version. That case of
 `test_first_version_after_a_restore_skips_lost_vector_ids` is an expected failure.
+
+**Release audit.** The script ends with the right answer, `NotFoundError` for the lost ID; the first test requires it, and is stricter.

@@ -48,3 +48,5 @@ quarantines all batches that it had when it opened.
 `test_an_unmatched_retraction_stops_a_resend_under_another_id`,
 `test_an_old_disk_keeps_a_retraction_that_it_has_only_seen`, and the expected failure
 `test_a_retraction_that_no_station_has_seen_survives_a_restore`.
+
+**Release audit.** The proof covers both failing scripts: their station is closed before the retraction, and they have no scoring-only node and pass no old disk.

@@ -21,3 +21,5 @@ Emptying the other disks deletes other groups' blobs and possible orphans.
 **Second reading,** by a reviewer who wrote neither the fix nor the test: as strict as the script,
 which waits for the two old nodes to serve. Each of its three violations needs their admission, and the
 test requires that they try to catch up instead, and that the next version has a new number.
+
+**Release audit.** The script waits for two marked nodes to serve, which was the bug; the test forbids that, and is as strict.

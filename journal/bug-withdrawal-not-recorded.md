@@ -18,3 +18,5 @@ tests/station/test_removals.py.
 
 **Second reading,** by a reviewer who wrote neither the fix nor the test: as strict as the script.
 The test requires that the error is no `UnavailableError`, repeats the call, and counts the bank's rows.
+
+**Release audit.** The script ends with the intended `NotRecordedError` from a real failed write, and the test is as strict.

@@ -18,3 +18,4 @@ The tests are in tests/security/, unless a path is given. "Read" means that the 
 | After a restore it retracts its earlier contributions | Within that table. Read: if version numbers are ahead of the clock, it can retract some later ones too, whose rows it may withdraw anyway |
 | A cluster from 0.2.0 trusts old holders of its secret | Until the documented rotation, which test_secret_rotation.py runs |
 | After a restore, `remove_member` with an unknown ID revokes that ID | Read: the command refuses an unknown ID first. In Python it only reserves an unused name |
+| A node with an `http://` URL accepts a `listen_host` that is not loopback | True, and kept. `init` writes `http` only with a loopback `listen_host`, so this takes an explicit edit, as for a container's port mapping. A refusal would stop such a node at the upgrade |

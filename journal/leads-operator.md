@@ -32,6 +32,11 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | A second recovery restores the orphans of a node that has not searched its disk since the first | Read: intended. They are acknowledged, and return with their recorded removals. Rejected ones [did too](bug-second-recovery-publishes-rejected-orphan.md) |
 | An orphan that is restored, lost and restored again stays in a stopped node's `entries/undecided` | Read: a third recovery takes it from the store's tail or the history. Otherwise it is an orphan again, and keeps its copies |
 | In a cluster that 0.4.0 restored, a new part type gets ledger format 3 while a node of 0.4.0 is down | Read: true. That node cannot catch up until it is upgraded, and loses nothing. It is [the same choice](bug-old-node-fails-orphans-list.md), and the same expected failure |
+| `data/etcd` as a symbolic link stops a rejoin | Reproduced and [fixed](bug-linked-etcd-directory.md) |
+| `withdraw_rows` raises `InvalidInputError` after it has applied some selections | Reproduced; [the error now says so](bug-partial-withdrawal-looks-refused.md) |
+| A long `extractor_id` or token exceeds the HTTP parser's limits | Reproduced and [fixed](bug-long-values-exceed-http-limits.md) |
+| Stations on different mounts cannot link each other's blobs | Read: a failed link is ignored, and the station downloads its own copy |
+| Not run: upstream etcd 3.4 on arm64 without `ETCD_UNSUPPORTED_ARCH`; journald's split of a line above 48 KiB; the duration of 10,000 unmatched retractions; nodes of a group without voters being stale for 0.5 s after a recovery | None of these would lose data or grant access |
 
 ## Interruptions
 

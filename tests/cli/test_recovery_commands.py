@@ -4,6 +4,7 @@ import os
 import shutil
 import sqlite3
 import time
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -141,8 +142,15 @@ def test_a_lost_scoring_node_is_revoked_and_not_started(cli):
 def test_another_user_than_the_nodes_is_refused(cli, monkeypatch):
     with LocalCluster("refbank-cluster", 1) as cluster:
         cluster.stop_node(0)
+
+    def read_files():
+        paths = Path("refbank-cluster").rglob("*")
+        return {path: path.is_file() and path.read_bytes() for path in paths}
+
+    expected_files = read_files()
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
     assert "runuser" in cli.read_error(*RECOVER)
+    assert read_files() == expected_files
 
 
 def test_a_clock_behind_the_head_reuses_no_version_number(cli, create_rows, monkeypatch):

@@ -76,3 +76,18 @@ def test_a_failing_second_path_of_an_export_keeps_a_mounted_first_file(
     monkeypatch.setattr(os.path, "ismount", lambda target: target == path.resolve())
     admin_cli.read_error("export", "published", "rows.npy", "--vector-ids", "missing/ids.npy")
     assert path.read_bytes() == b"old rows"
+
+
+def test_an_export_overwrites_a_mounted_file_that_ismount_misses(
+    admin_cli, published_bank, tmp_path, monkeypatch
+):
+    def refuse_rename(*_):
+        raise OSError(errno.EBUSY, "Device or resource busy")
+
+    admin_cli.read_json("export", "published", "expected.npy")
+    (path := tmp_path / "rows.npy").write_bytes(b"old rows")
+    monkeypatch.setattr("refbank.system.files.replace_file", refuse_rename)
+    admin_cli.read_json("export", "published", "rows.npy")
+    assert path.read_bytes() == (tmp_path / "expected.npy").read_bytes()
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert sorted(os.listdir(tmp_path)) == ["expected.npy", "rows.npy"]

@@ -209,6 +209,15 @@ def is_overwritten_in_place(path: Path) -> bool:
 
 
 @contextlib.contextmanager
+def _open_in_place(path: Path) -> Iterator[BinaryIO]:
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        if stat.S_ISREG(os.fstat(file.fileno()).st_mode):  # An existing file keeps its mode.
+            with contextlib.suppress(PermissionError):  # FAT and some network shares have none.
+                path.chmod(0o600)
+        yield file
+
+
+@contextlib.contextmanager
 def open_private_file(path: Path, *, is_spooled: bool = False) -> Iterator[BinaryIO]:
     """Open an output `path`, which may be a pipe or a device, for its owner alone.
 
@@ -223,7 +232,14 @@ def open_private_file(path: Path, *, is_spooled: bool = False) -> Iterator[Binar
                 yield file
                 file.flush()
                 os.fsync(descriptor)
-            replace_file(Path(name), target)
+            try:
+                replace_file(Path(name), target)
+            except OSError as error:
+                if error.errno != errno.EBUSY:
+                    raise
+                # `ismount` misses a bind mount from the parent directory's file system.
+                with open(name, "rb") as source, _open_in_place(target) as output:
+                    shutil.copyfileobj(source, output)
         finally:
             delete_unused_file(Path(name))
         return
@@ -234,10 +250,7 @@ def open_private_file(path: Path, *, is_spooled: bool = False) -> Iterator[Binar
             with open_private_file(path) as output:
                 shutil.copyfileobj(spool, output)
         return
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        if stat.S_ISREG(os.fstat(file.fileno()).st_mode):  # An existing file keeps its mode.
-            with contextlib.suppress(PermissionError):  # FAT and some network shares have none.
-                path.chmod(0o600)
+    with _open_in_place(path) as file:
         yield file
 
 

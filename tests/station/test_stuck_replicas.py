@@ -4,6 +4,7 @@ import asyncio
 import errno
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
@@ -405,3 +406,14 @@ def test_a_full_disk_prevents_readiness_only_without_a_replica(
             assert station.inspect_part(part, timeout_seconds=120).outcome == expected_outcome
         station.wait_until_ready()
         assert station.inspect_part(part, timeout_seconds=120).outcome == "pass"
+
+
+def test_readiness_does_not_wait_for_a_stalled_transaction(line_on_each_path):
+    (line := line_on_each_path).create_part_type()
+    line.publish_vectors(line.sample_patches(20))
+    with (
+        line.open_station() as station,
+        ThreadPoolExecutor(1) as executor,
+        station._components.database.open_transaction(),
+    ):
+        executor.submit(station.wait_until_ready).result(60)

@@ -67,6 +67,7 @@ class Components:
             max_retained_bytes=int(_RETAINED_DISK_SHARE * options.disk_budget_bytes),
         )
         self.outcomes = OutcomeWindow()
+        self._dimension: int | None = None  # the last one that `_adopt_dimension` has stored
         with contextlib.ExitStack() as stack:
             self.database = stack.enter_context(
                 open_state_directory(directory, part_type, station_id, options.extractor_id)
@@ -246,15 +247,21 @@ class Components:
         if self.paths.mode != "local":
             self.bank.client.prepare_scoring(self.options.part_type)
 
+    def _adopt_dimension(self, dimension: int) -> int:
+        """A known one needs no database, whose lock a write to a stalled disk may hold."""
+        if dimension != self._dimension:
+            self._dimension = adopt_dimension(self.database, self.reference_set, dimension)
+        return dimension
+
     def _fetch_dimension(self, timeout_seconds: float) -> int:
         part_type = self.bank.part_type_binding.fetch_part_type(timeout_seconds)
-        return adopt_dimension(self.database, self.reference_set, part_type.dimension)
+        return self._adopt_dimension(part_type.dimension)
 
     def get_dimension(self, timeout_seconds: float) -> int:
         """A usable replica makes the cluster unnecessary."""
         replica = self.paths.replica
         if replica and self.paths.has_usable_replica() and (scorer := replica.get_scorer()):
-            return adopt_dimension(self.database, self.reference_set, scorer.part_type.dimension)
+            return self._adopt_dimension(scorer.part_type.dimension)
         self.binding.check_cluster(timeout_seconds)
         return self._fetch_dimension(timeout_seconds)
 

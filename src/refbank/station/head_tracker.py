@@ -32,6 +32,8 @@ _REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessar
 _CHECK_INTERVAL_SECONDS = 60.0
 _TIMEOUT_SECONDS = 2.0
 _MAX_HEAD_COUNT = 16  # unchecked ones, while only a plant's node is reachable
+# A recovery's first version is the Unix time in milliseconds. Others count up by one.
+_MIN_RECOVERY_VERSION_GAP = 100_000
 
 logger = logging.getLogger(__name__)
 
@@ -92,6 +94,7 @@ class HeadTracker:
         self._released_version = read_statement(self._heads[0]).version if self._heads else 0
         self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
         self._removal_version = 0.0  # the first with the removals that a restore had lost
+        self._checked_version = 0  # The heads were checked after any recovery that precedes it.
         self._needs_check = self._is_requested = True
         self._is_head_served = False  # The last request got the newest stored head, or a later one.
         self._checked_at, self._is_stopping = time.monotonic(), False
@@ -153,6 +156,21 @@ class HeadTracker:
         )
         return is_unchecked or (self._removals.needs_check and self._can_check_removals)
 
+    def _request_update(self) -> None:
+        with self._changed:
+            self._is_requested = True
+            self._changed.notify_all()
+
+    def _awaits_recovery_check(self, version: int) -> bool:
+        """Return whether `version` follows a recovery that may have lost a stored removal."""
+        cluster_id = get_cluster_id(self._binding.identity)
+        return any(
+            head.retracted_version
+            and version - max(head.version, self._checked_version) >= _MIN_RECOVERY_VERSION_GAP
+            and get_cluster_id(head.cluster) == cluster_id
+            for head in map(read_statement, self._heads)
+        )
+
     def _may_have_lost_removal(self, version: int, timeout_seconds: float) -> bool:
         """An idle station's floor is below its stored head, so a recovery can go unnoticed.
 
@@ -171,9 +189,7 @@ class HeadTracker:
                 )
                 if not lacks_removal(head, heads[-1]):
                     return False
-            with self._changed:
-                self._is_requested = True
-                self._changed.notify_all()
+            self._request_update()
         return True
 
     def describe_divergence(
@@ -181,8 +197,11 @@ class HeadTracker:
     ) -> str | None:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
+        if awaits_check := self._awaits_recovery_check(version):
+            self._request_update()
         if (
-            (not is_local and self._may_have_lost_removal(version, timeout_seconds))
+            awaits_check
+            or (not is_local and self._may_have_lost_removal(version, timeout_seconds))
             or self._awaits_removals()
             or version < max(self._removal_version, self._removals.removal_version)
         ):
@@ -245,6 +264,7 @@ class HeadTracker:
                     self._check_heads(timeout_seconds)
                 except NotFoundError:  # The part type is deleted, or the node is of release 0.3.0.
                     self._record_deletion()
+                self._checked_version = version
                 self._present_removals(timeout_seconds)
             except Exception:
                 self._needs_check = True  # Snapshots are restored during an outage.
@@ -300,7 +320,7 @@ class HeadTracker:
         )
         if self._client.get_cluster_identity() != self._binding.identity:
             self._binding.check_cluster(timeout_seconds)
-        if not self._is_head_served:
+        if not self._is_head_served or self._awaits_recovery_check(version):
             self._needs_check = True
         statement = read_statement(head) if head else None
         if statement is None or statement.version != version:

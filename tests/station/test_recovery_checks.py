@@ -1,5 +1,7 @@
 """Passes on a recovery's new versions wait until the cluster has checked the stored heads."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from refbank import Client, errors
@@ -72,3 +74,26 @@ def test_parts_pass_after_a_lossless_recovery_although_a_node_names_the_old_head
         recover_snapshot(cluster, tmp_path / "snapshot")
         version = line.publish_vectors(line.sample_patches(1))
         line.wait_until(passes_on_new_version)
+
+
+@pytest.mark.parametrize(
+    "elapsed_seconds",
+    [
+        3600,
+        pytest.param(
+            50,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a long absence leaves the same gap"
+            ),
+        ),
+    ],
+)
+def test_a_second_recovery_is_recognized_by_its_first_version(monkeypatch, elapsed_seconds):
+    version = 1_800_000_000_000  # of the first recovery
+    head = SimpleNamespace(version=version + 1, retracted_version=version + 1, cluster=None)
+    monkeypatch.setattr(head_tracker, "read_statement", lambda signed: signed)
+    tracker = SimpleNamespace(
+        _heads=[head], _checked_version=head.version, _binding=SimpleNamespace(identity=None)
+    )
+    second_version = version + 1000 * elapsed_seconds
+    assert head_tracker.HeadTracker._awaits_recovery_check(tracker, second_version)

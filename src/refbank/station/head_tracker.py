@@ -24,6 +24,7 @@ from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.deletion_record import DeletionRecord
 from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
+from refbank.system.conditions import InterruptibleCondition
 
 _POLL_SECONDS = 10.0
 _REMOVAL_POLL_SECONDS = 1.0  # while no part passes for a removal that a restore has lost
@@ -87,7 +88,7 @@ class HeadTracker:
         self._path = directory / "signed-heads"
         # The newest is last. The others stay until the cluster has shown that it has them.
         self._heads = read_state_file(self._path, list[SignedHead]) or []
-        self._update_lock, self._changed = threading.Lock(), threading.Condition()
+        self._update_lock, self._changed = threading.Lock(), InterruptibleCondition()
         self._replica_head: tuple[float, SignedHead] | None = None  # with its monotonic time
         self._adopted: tuple[int, str | None] = (0, None)  # a version and its previous digest
         # `adopt_version` does not wait for versions up to this one.

@@ -215,6 +215,41 @@ def test_stalled_sqlite_call_blocks_no_fork_verdict_or_signal_handler(run_progra
     """)
 
 
+@pytest.mark.xfail(strict=True, reason="Python discards the exceptions of at-fork hooks")
+def test_ctrl_c_during_the_wait_of_a_fork_reaches_the_program(run_program):
+    run_program("""
+        import signal
+        from refbank import forks
+
+        is_stalled, is_interrupted = threading.Event(), threading.Event()
+
+        def stall_call():
+            is_stalled.set()
+            is_interrupted.wait()
+
+        def interrupt_fork():
+            while not forks._sqlite_calls._is_paused():
+                time.sleep(0.001)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+
+        def raise_interrupt(*_):
+            is_interrupted.set()
+            raise KeyboardInterrupt
+
+        forks._CALL_TIMEOUT_SECONDS = 1000
+        signal.signal(signal.SIGINT, raise_interrupt)
+        threading.Thread(target=forks.run_sqlite_call, args=[stall_call]).start()
+        is_stalled.wait()
+        threading.Thread(target=interrupt_fork).start()
+        try:
+            if (child_id := os.fork()) == 0:
+                os._exit(0)
+            os.waitpid(child_id, 0)
+        except KeyboardInterrupt:
+            print("done")
+    """)
+
+
 def test_worker_that_outlives_its_killed_parent_does_not_keep_the_lock(tmp_path):
     source = f"""
         import os, pathlib, sys

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
 from typing import Annotated, Literal
 
@@ -12,6 +13,7 @@ from msgspec import Meta
 
 from refbank.errors import (
     AuthenticationError,
+    NotFoundError,
     OverloadedError,
     ReviewError,
 )
@@ -189,18 +191,23 @@ class ContributionApi:
         return create_json_response(await ingest.read_contribution(contribution_id))
 
     async def _authorize_station_retraction(
-        self, station_id: str, receipt: Receipt, lost_digest: str | None
+        self, ingest: Ingest, station_id: str, receipt: Receipt, lost_digest: str | None
     ) -> None:
         """Permit a station only to repeat a retraction that a restore or a recovery has lost."""
-        name, unmatched_keys = receipt.part_type, []
+        name, unmatched_keys, original = receipt.part_type, [], None
         if lost_digest is not None:
             validate_digest(lost_digest, "lost_digest")
             lost_id = compute_contribution_id(name, station_id, lost_digest)
             unmatched_keys.append(keys.format_unmatched_key(name, lost_id))
+            with contextlib.suppress(NotFoundError, ReviewError):
+                original = await ingest.read_contribution(lost_id)  # if it has been restored since
         reads = [keys.FIRST_VERSION, *unmatched_keys]
         records = (await self._node.coordinator.transact(reads=reads)).records
         restored_at = decode_first_version(records) / 1000  # Unix milliseconds, or 1
-        is_lost = receipt.acknowledged_at <= restored_at or records.keys() & unmatched_keys
+        acknowledged_at = receipt.acknowledged_at
+        if original and original.retraction and original.retraction.retracted_by != station_id:
+            acknowledged_at = min(acknowledged_at, original.receipt.acknowledged_at)
+        is_lost = acknowledged_at <= restored_at or records.keys() & unmatched_keys
         if receipt.station_id != station_id or not is_lost:
             raise AuthenticationError(
                 f"station {station_id!r} may retract only its own contributions that were "
@@ -220,7 +227,7 @@ class ContributionApi:
             record = await ingest.read_contribution(retraction.contribution_id)
             query = parse_parameters(request.query, RetractionQuery)
             await self._authorize_station_retraction(
-                credential.subject, record.receipt, query.lost_digest
+                ingest, credential.subject, record.receipt, query.lost_digest
             )
         elif not await self._node.feature_level.has_upgraded_members():
             # A node of release 0.3.0 would acknowledge a resend without its unmatched retraction.

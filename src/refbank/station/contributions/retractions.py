@@ -44,12 +44,14 @@ class Retractions:
         self._foreign = ForeignContributions(database, reference_set)
 
     def _find_retracted_supersets(self, entries: list[OutboxEntry]) -> dict[str, str]:
-        """By an entry's digest, return that of one that it replaces, if its retraction is lost."""
+        """By an entry's digest, return that of one that it replaces, if that one is retracted."""
+        ledger = self._ledger
         return {
             entry.digest: digest
             for entry in entries
             for digest in entry.superset_digests
-            if self._ledger.compute_id(digest) in self._ledger.unmatched_retraction_ids
+            if ledger.compute_id(digest) in ledger.unmatched_retraction_ids
+            or (digest in ledger.records and ledger.records[digest].retraction)
         }
 
     def _list_retracted_digests(self, entries: list[OutboxEntry]) -> set[str]:

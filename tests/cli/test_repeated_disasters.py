@@ -91,6 +91,20 @@ def test_a_recovery_reads_the_other_disks_with_a_custom_sqlite_file(cli, tmp_pat
     assert (report["versions"], report["incomplete_part_types"]) == ({"door": 2}, [])
 
 
+def test_an_old_copy_of_a_bundle_does_not_hide_its_disk(cli, tmp_path, publish_rows):
+    cluster = LocalCluster(tmp_path / "cluster", 3)
+    for bundle in (cluster.get_config_path(index).parent for index in range(3)):
+        shutil.copytree(bundle, bundle.with_suffix(".bak"))
+    with cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", 16, 1000)
+        publish_rows(client, 0)
+        cluster.stop_node(2)
+        publish_rows(client, 1)
+    report = recover_without_file(cli, cluster, tmp_path / "cluster" / "metadata.sqlite", 2)
+    assert (report["versions"], report["incomplete_part_types"]) == ({"door": 2}, [])
+
+
 @pytest.mark.parametrize("is_repeated", [False, True])
 def test_an_old_disk_keeps_its_revocations(cli, old_cluster, is_repeated):
     client = old_cluster.create_client()

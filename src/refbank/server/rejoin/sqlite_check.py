@@ -43,13 +43,15 @@ def list_data_directories(config: NodeConfig) -> dict[str, Path]:
     assert config.sqlite_file is not None
     # With a custom `sqlite_file`, only the parent of this node's bundle has the other bundles.
     parents = (config.secret_file.parent / "..", config.sqlite_file.parent / "nodes")
-    directories = {
-        other.node_id: other.data_directory
+    others = [
+        other
         for parent in {path.resolve(): path for path in parents}.values()
         for other in list_bundle_configs(parent, config)
         if other.sqlite_file and other.sqlite_file.resolve() == config.sqlite_file.resolve()
-    }
-    return directories | {config.node_id: config.data_directory}
+    ]
+    # A bundle that is named by its node ID takes precedence over its copies, such as node-1.bak.
+    others.sort(key=lambda other: other.secret_file.parent.name == other.node_id)
+    return {other.node_id: other.data_directory for other in (*others, config)}
 
 
 def read_seen_position(node_id: str, data_directory: Path) -> Position:

@@ -19,4 +19,8 @@ settled ones.
 - Seen once: after a rollback, seven receipts of stations stayed unlisted. Their approvals were covered, so they
   were probably resent without their withdrawn rows, under other IDs.
 - The signing of a split withdrawal's parts has a unit test, but no restore on real processes has met a split.
+- Seen: `cluster up` and `remove-node` read every process's command line, and waited for minutes while an
+  unrelated process was blocked in the kernel.
+- A corrupt etcd page that exhausts the memory would count as a host failure, which a returning voter retries.
+- With `--undelete NAME` and a successor on the old disk, the error suggests `--skip NAME` first, which is refused.
 - `leads-operator.md` lists a few platforms and sizes that have not run.

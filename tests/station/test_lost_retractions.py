@@ -8,10 +8,17 @@ import pytest
 from refbank import errors
 from refbank.testing import LocalCluster
 
+ONLY_STATION_KNOWS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the station knows the resend's original"
+)
 
-@pytest.mark.parametrize("is_acknowledged", [False, True])
+
+@pytest.mark.parametrize(
+    ("is_acknowledged", "syncs_again"),
+    [(False, True), (True, True), pytest.param(True, False, marks=ONLY_STATION_KNOWS)],
+)
 def test_a_retraction_that_is_repeated_after_a_partial_resend_applies_to_it(
-    clientless_line, tmp_path, monkeypatch, is_acknowledged
+    clientless_line, tmp_path, monkeypatch, is_acknowledged, syncs_again
 ):
     def run_command(name):
         arguments = [name, tmp_path / "backup", "--config", cluster.client_config_path]
@@ -47,9 +54,10 @@ def test_a_retraction_that_is_repeated_after_a_partial_resend_applies_to_it(
                     patch.setattr(client, "submit_contribution", refuse_upload)
                     assert station.sync_contributions() == []
             line.client.retract_contribution(line.part_type, lost.contribution_id, reason="defect")
-            station.add_approved_patches(healthy)
-            assert len(line.sync_station(station)) == 1
-            line.settle_stations(station)
+            if syncs_again:
+                station.add_approved_patches(healthy)
+                assert len(line.sync_station(station)) == 1
+                line.settle_stations(station)
         line.publish_vectors(line.sample_patches(1))
         assert line.compute_distances(defect) > 2
         assert line.compute_distances(healthy) == 0

@@ -89,3 +89,12 @@ def test_a_gateway_serves_the_router_of_a_version_that_it_cannot_index(cluster):
             return fetch_router_digest(cluster, version)
 
     assert wait_until(try_fetch_digest) == digest
+
+
+def test_a_gateway_serves_the_versions_of_a_part_type_whose_directory_it_cannot_create(cluster):
+    (cluster.get_data_directory(2) / "part-types/hood").touch()  # RLIMIT_FSIZE permits mkdir.
+    with Client(cluster.endpoints[2:], cluster.admin_token) as client:
+        cluster.create_client().create_part_type("hood", 16, 200)
+        receipt = client.submit_contribution("hood", np.eye(16), station_id="s", sequence=1)
+        assert client.wait_until_published(receipt) == 1
+        assert [record.receipt for record in client.list_contributions("hood", 1)] == [receipt]

@@ -15,6 +15,7 @@ from refbank.banks.packing import summarize_packs
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, MAX_SEQUENCE, PAGE_SIZE, validate_digest
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import Version
+from refbank.server.api.forwarding import forward_request
 from refbank.server.api.replication import ReplicationApi
 from refbank.server.api.requests import (
     BINARY_TYPE,
@@ -101,22 +102,34 @@ class VersionApi:
         )
         return create_json_response(manifests)
 
-    async def _read_version_file(self, request: web.Request, version: int, name: str) -> bytes:
-        part_type = request.match_info["part_type"]
-        return await self._node.scoring.read_version_file(part_type, version, name)
+    async def _serve_version_file(
+        self, request: web.Request, version: int, name: str, content_type: str
+    ) -> web.Response:
+        node, part_type = self._node, request.match_info["part_type"]
+        try:
+            body = await node.scoring.read_version_file(part_type, version, name)
+        except OSError as error:  # A full disk cannot even create the part type's directory.
+            node.disk.record_error(error)
+            group = node.catalog.list_group(
+                (await node.coordinator.find_part_type(part_type)).group
+            )
+            members = [m for m in node.peers.list_writable(group) if m != node.peers.member]
+            if not members:
+                raise
+            return await forward_request(node, request, members, memoryview(b""))
+        return web.Response(body=body, content_type=content_type)
 
     async def get_head(self, request: web.Request) -> web.Response:
-        _, manifest = await self._find_manifest(request)
-        body = await self._read_version_file(request, manifest.version, "manifest")
-        return web.Response(body=body, content_type="application/json")
+        _, head = await self._find_manifest(request)
+        return await self._serve_version_file(request, head.version, "manifest", "application/json")
 
     async def get_manifest(self, request: web.Request) -> web.Response:
-        body = await self._read_version_file(request, self._parse_version(request), "manifest")
-        return web.Response(body=body, content_type="application/json")
+        version = self._parse_version(request)
+        return await self._serve_version_file(request, version, "manifest", "application/json")
 
     async def get_router(self, request: web.Request) -> web.Response:
-        body = await self._read_version_file(request, self._parse_version(request), "router")
-        return web.Response(body=body, content_type=BINARY_TYPE)
+        version = self._parse_version(request)
+        return await self._serve_version_file(request, version, "router", BINARY_TYPE)
 
     async def list_contributions(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, LedgerQuery)

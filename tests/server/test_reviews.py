@@ -12,7 +12,9 @@ import pytest
 
 from refbank import Client, errors
 from refbank.protocol import transport
+from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.reviews import MAX_BATCH_ID_COUNT
+from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, RowSelection
 from refbank.server.ledger.ingest_decision import MAX_HELD_COUNT_PER_STATION
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -369,3 +371,23 @@ def test_held_upload_outlives_collection_restarts_and_every_disk(tmp_path, metad
             bank.send_rows(rejected_rows, 2)
         bank.client.wait_until_published(bank.client.approve_contribution(bank.name, held_id))
         assert bank.client.score_patches(bank.name, rows).distances.max() == 0
+
+
+@pytest.mark.parametrize("deferred_count", [0, MAX_WITHDRAWN_CONTRIBUTION_COUNT])
+def test_approval_applies_more_withdrawn_batches_than_fit_one_transaction(bank, deferred_count):
+    client, name = bank.client, bank.name
+    approvals = [Approval(batch_id=index + 1, approved_at=1.0) for index in range(70)]
+    items = [
+        ApprovalRows(approval=approval, row_indices=(index,), patch_indices=(0,))
+        for index, approval in enumerate(approvals)
+    ]
+    _, held_id = bank.hold_upload(origins=Origins(approvals=tuple(items), sent_at=2.0))
+    for approval in approvals[:deferred_count]:
+        selection = RowSelection(contribution_id=held_id)
+        client.withdraw_rows(name, [selection], reason="scratches", approval=approval)
+    for approval in approvals[deferred_count:]:
+        client.record_withdrawn_approval(name, "s1", approval)
+    version = client.wait_until_published(client.approve_contribution(name, held_id))
+    first_id = client.get_contribution(name, held_id).first_vector_id
+    row_indices = client.export_vector_ids(name, version) - first_id
+    assert row_indices[row_indices >= 0].tolist() == list(range(70, 100))

@@ -62,12 +62,14 @@ async def create_late_withdrawals(
     prefix = keys.format_withdrawn_approvals_prefix(name, station_id)
     records = (await coordinator.transact(reads=[prefix])).records
     withdrawals = select_late_withdrawals(records, upload, deferred)
-    if withdrawals and (
-        len(withdrawals) + len(deferred) > MAX_WITHDRAWN_CONTRIBUTION_COUNT
-        or sum(len(item.row_indices) for item in withdrawals) > MAX_WITHDRAWN_ROW_COUNT
-    ):
+    indices = sorted(index for item in withdrawals for index in item.row_indices)
+    if len(indices) > MAX_WITHDRAWN_ROW_COUNT:
         raise UnavailableError(
-            f"contribution_id={upload.contribution_id} has more withdrawn batches or rows than one "
-            "transaction can remove; its station must send the other rows without them"
+            f"contribution_id={upload.contribution_id} has over {MAX_WITHDRAWN_ROW_COUNT} "
+            "withdrawn rows; its station must send the other rows without them. If it is held, "
+            "reject it"
         )
+    if withdrawals and len(withdrawals) + len(deferred) > MAX_WITHDRAWN_CONTRIBUTION_COUNT:
+        # Each entry is one operation of the transaction.
+        return [msgspec.structs.replace(withdrawals[0], row_indices=tuple(indices), approval=None)]
     return withdrawals

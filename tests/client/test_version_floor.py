@@ -3,11 +3,13 @@
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, Mock
 
+import msgspec
 import numpy as np
 import pytest
 
 from refbank.client.calls.ledger import LedgerCalls
 from refbank.errors import UnavailableError
+from refbank.protocol.messages import PartType, Route
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.remote import scorer as scorer_module
 from refbank.scoring.remote.scorer import RemoteScorer
@@ -111,3 +113,38 @@ async def test_timeout_of_a_repeated_call_names_the_newer_versions(scorer):
 async def test_live_part_is_repeated_more_often_than_a_long_call(scorer):
     set_answers(scorer, *(create_overtaken_answer(scorer, v) for v in range(1, 6)), (6, "6"))
     assert await score_batches(scorer) == 6
+
+
+async def refresh_route(scorer, version, age_seconds=0.0):
+    fields = {"extractor_id": None, "epsilon": 0.0, "shard_count": 1, "group": "main"}
+    route = Route(
+        part_type=PartType(name="p", dimension=4, capacity=10, **fields),
+        version=version,
+        digest=str(version),
+        replicas=(),
+        has_quorum=True,
+        age_seconds=age_seconds,
+    )
+    scorer._connection.request_once = AsyncMock(return_value=({}, msgspec.json.encode(route)))
+    await scorer._refresh_route()
+
+
+async def test_head_of_a_rolled_back_quorum_does_not_confirm_a_lost_version(scorer):
+    await refresh_route(scorer, 7)
+    confirmation = scorer.confirmation
+    scorer.raise_floor(7, "7")
+    await refresh_route(scorer, 2)
+    assert scorer.confirmation == confirmation
+
+
+async def test_confirmation_is_discarded_once_its_head_is_known_to_be_rolled_back(scorer):
+    await refresh_route(scorer, 2)
+    scorer.raise_floor(7, "7")
+    await refresh_route(scorer, 2)
+    assert scorer.confirmation is None
+
+
+async def test_head_from_before_the_floor_was_raised_is_a_confirmation(scorer):
+    scorer.raise_floor(7, "7")
+    await refresh_route(scorer, 6, age_seconds=3600.0)
+    assert scorer.confirmation[0] == 6

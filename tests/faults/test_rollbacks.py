@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import sys
 import time
+import urllib.request
 from pathlib import Path
 
 import msgspec
@@ -175,6 +176,25 @@ def test_plant_node_that_keeps_the_lost_head_does_not_hide_the_rollback(factory,
         factory.restore_snapshot()
         monkeypatch.setattr(head_tracker, "_CHECK_INTERVAL_SECONDS", 0.0)
         wait_until(factory.list_rollbacks)
+
+
+def test_route_confirms_no_version_between_a_rollback_and_its_recovery(factory):
+    def fetch_age_seconds():
+        request = urllib.request.Request(
+            f"{factory.cluster.endpoints[0]}/v1/part-types/panel/route",
+            headers={"Authorization": f"Bearer {factory.cluster.admin_token}"},
+        )
+        with urllib.request.urlopen(request, timeout=60) as response:
+            return json.load(response)["age_seconds"]
+
+    factory.take_snapshot()
+    factory.publish_vectors()
+    head = factory.admin.get_signed_head("panel")
+    factory.restore_snapshot()
+    assert factory.admin.check_signed_head("panel", head).outcome == "lost"
+    assert fetch_age_seconds() is None
+    factory.recover_cluster()
+    wait_until(lambda: fetch_age_seconds() is not None)
 
 
 def test_pending_contribution_is_published_only_by_the_recovery(factory):

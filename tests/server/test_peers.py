@@ -161,3 +161,16 @@ def test_isolated_node_accepts_its_view_only_after_a_delay(network):
     assert not network.nodes["n100"].has_current_view
     network.run_rounds(10)
     assert network.nodes["n100"].has_current_view
+
+
+@pytest.mark.parametrize(
+    ("position", "is_confirmed"), [((1, 4), True), ((1, 5), True), ((1, 6), False)]
+)
+def test_reply_does_not_confirm_a_catalog_that_is_ahead(tmp_path, position, is_confirmed):
+    """After a rollback of the voters, the sender's catalog has heads that they have lost."""
+    catalog = Catalog(tmp_path / "catalog", [OWN, VOTER, SCORER])
+    catalog.position = (1, 5)
+    catalog.record_confirmation(0.0)
+    peers = Peers(OWN, catalog, None, lambda: create_state(OWN))
+    reply = peers.answer_heartbeat(Heartbeat(state=create_state(SCORER), position=position))
+    assert (reply.catalog_age_seconds is not None) == is_confirmed

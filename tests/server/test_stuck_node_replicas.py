@@ -24,6 +24,7 @@ def view(monkeypatch):
         for url, version in (("center", 2), ("plant", 1))
     }
     catalog = Mock(
+        rollbacks={},
         members=members,
         list_members=members.values,
         node_ids_by_url={url: url for url in members},

@@ -67,6 +67,7 @@ class RemoteScorer:
         self._has_other_nodes = False
         self._retry_tokens, self._shed_until = _MAX_RETRY_TOKENS, 0.0
         self.floor: tuple[int, str] | None = None
+        self._floor_raised_at = -float("inf")  # `read_uptime_seconds`
         self.confirmation: tuple[int, float] | None = None  # a quorum's head, and when it was read
         self.outage_guard = OutageGuard(connection.health, self._list_node_urls)
 
@@ -81,7 +82,7 @@ class RemoteScorer:
 
     def raise_floor(self, version: int, digest: str) -> None:
         if self.floor is None or version > self.floor[0]:
-            self.floor = (version, digest)
+            self.floor, self._floor_raised_at = (version, digest), read_uptime_seconds()
 
     def discard_floor(self, version: int, digest: str) -> None:
         if self.floor == (version, digest):
@@ -130,13 +131,20 @@ class RemoteScorer:
         self._route_cluster_id = connection.cluster.cluster_id
         self._received_at = read_uptime_seconds()
         if self._route.has_quorum and self._route.age_seconds is not None:
-            self.confirmation = (self._route.version, sent_at - self._route.age_seconds)
+            self._record_confirmation(self._route.version, sent_at - self._route.age_seconds)
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         has_sole_replica = len(self._route.replicas) <= 1
         self._has_other_nodes |= len(connection.endpoints) > 1 or not has_sole_replica
         seconds = ROUTE_LIFETIME_SECONDS / (5 if has_sole_replica and self._has_other_nodes else 1)
         # Stations that start together must not refresh together. The first time needs a handshake.
         self._route_lifetime_seconds = seconds * random.uniform(0.1 if is_first else 0.7, 1.0)
+
+    def _record_confirmation(self, version: int, confirmed_at: float) -> None:
+        """A head below an already published floor is rolled back, and confirms no later version."""
+        if not self._is_below_floor(version) or confirmed_at <= self._floor_raised_at:
+            self.confirmation = (version, confirmed_at)
+        elif self.confirmation is not None and self.confirmation[0] <= version:
+            self.confirmation = None  # It may also postdate the rollback.
 
     def _has_route(self) -> bool:
         """Return False also for the route of a cluster that a restore has replaced."""

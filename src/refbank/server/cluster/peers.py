@@ -189,11 +189,13 @@ class Peers:
         if state != previous or (heartbeat.descendants and heartbeat.descendants.values):
             self._update_tables()
         cursor = heartbeat.relay_cursor
+        # After a rollback, the sender's catalog has lost heads, which this node cannot confirm.
+        is_sender_ahead = heartbeat.position > self._catalog.position
         return HeartbeatReply(
             state=self._get_own_state(),
             reaches_voter=self._reaches_voter,
             catalog=self._catalog.create_update(heartbeat.position),
-            catalog_age_seconds=self._catalog.get_age_seconds(),
+            catalog_age_seconds=None if is_sender_ahead else self._catalog.get_age_seconds(),
             descendants_cursor=self._children[node_id].cursor if heartbeat.descendants else None,
             relayed=self._live_states.list_changes(cursor) if cursor else None,
         )

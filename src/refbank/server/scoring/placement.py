@@ -235,14 +235,15 @@ class Placement:
         part_type, head = self._catalog.part_types.get(name), self._catalog.heads.get(name)
         if part_type is None or head is None:
             raise NotFoundError(f"part_type={name!r} was deleted during the request")
-        replicas = self._list_usable_replicas(name)
+        replicas, is_rolled_back = self._list_usable_replicas(name), name in self._catalog.rollbacks
         return Route(
             part_type=part_type,
             version=head.version,
             digest=head.digest,
             replicas=replicas,
             has_quorum=self._peers.has_quorum(),
-            age_seconds=self._catalog.get_age_seconds(),
+            # A client would apply the age to the lost versions above `head`.
+            age_seconds=None if is_rolled_back else self._catalog.get_age_seconds(),
         )
 
     async def stage_version(self, draft: Manifest) -> None:

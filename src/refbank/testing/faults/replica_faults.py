@@ -115,10 +115,13 @@ def _list_bases(testbed: FaultTestbed) -> list[str]:
 
 
 def publish_until_compacted(testbed: FaultTestbed, *, all_shards: bool = False) -> None:
-    bases = _list_bases(testbed)
+    """Probes grow, since a full bank takes few rows. None is large enough to write new bases."""
+    bases, row_count = _list_bases(testbed), 4
 
     def list_problems() -> list[str]:
-        audit.publish_probe(testbed.client, COLOCATED)
+        nonlocal row_count
+        audit.publish_probe(testbed.client, COLOCATED, row_count)
+        row_count = min(2 * row_count, COLOCATED.capacity // 10)
         are_new = [base not in bases for base in _list_bases(testbed)]
         return [] if (all if all_shards else any)(are_new) else ["no version was compacted"]
 

@@ -81,8 +81,9 @@ through `kill_merger`, `partition_minority`, `kill_all` and `empty_disks` (4d590
 2 minutes, and the audit and check at most 18 on four cores. An earlier run got through ten faults, one of them a
 restore, but its check was ended after two CPU-hours, so it has no verdict.
 
-**Probes that cause a compaction grow.** Seed 411 failed in `corrupt_rows_on_disk` with "no version was compacted".
+**Probes that cause a compaction leave the workload.** Seed 411 failed in `corrupt_rows_on_disk` with "no version was compacted".
 The manifests showed that none was due: in 180 s and 55 versions, probes of 4 rows had changed at most 18% of a
 shard, and 20% is the limit. The run's other violations were those of an audit that never ran; the logs show
-versions in every minute. The probes now double up to a tenth of the capacity. The time limit and the requirement
-are unchanged.
+versions in every minute. Larger probes were tried first. A second reader showed that they stall too, because the
+bank covers the workload's pool of rows. After 20 probes, each now has 20 rows with noise of 1.2 times the coverage
+radius. The time limit and the requirement are unchanged.

@@ -25,6 +25,7 @@ settled ones.
 - The signing of a split withdrawal's parts has a unit test, but no restore on real processes has met a split.
 - Seen: `cluster up` and `remove-node` read every process's command line, and waited for minutes while an
   unrelated process was blocked in the kernel.
+- `cluster recover` renames `data/etcd`, which fails on a mount point and replaces a symbolic link.
 - A corrupt etcd page that exhausts the memory would count as a host failure, which a returning voter retries.
 - With `--undelete NAME` and a successor on the old disk, the error suggests `--skip NAME` first, which is refused.
 - `leads-operator.md` lists a few platforms and sizes that have not run.

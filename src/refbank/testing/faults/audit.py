@@ -54,9 +54,16 @@ def wait_until_resolved(promise: str, list_problems: Callable[[], list[str]]) ->
         time.sleep(_POLL_INTERVAL_SECONDS)
 
 
-def publish_probe(client: RecordingClient, part_type: WorkloadPartType, row_count: int = 4) -> int:
+def publish_probe(
+    client: RecordingClient,
+    part_type: WorkloadPartType,
+    row_count: int = 4,
+    noise_norm: float = 0.0,
+) -> int:
     """Submit a contribution, wait for its version, score on that, and return its number."""
-    vectors = part_type.sample_vectors(np.random.default_rng(), row_count)
+    vectors = part_type.sample_vectors(rng := np.random.default_rng(), row_count)
+    if noise_norm:
+        vectors += rng.normal(0.0, noise_norm / part_type.dimension**0.5, vectors.shape)
     with require_success("P5", f"publishing to part_type={part_type.name}"):
         submit = functools.partial(
             client.submit_contribution,

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import itertools
 import logging
 import shutil
 import signal
@@ -17,6 +18,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
+from refbank.protocol.manifests import Manifest
 from refbank.testing.faults import audit, targets, wrong_bytes
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS
 from refbank.testing.faults.disk_faults import keep_disks_blocked, keep_disks_full, replace_content
@@ -41,6 +43,7 @@ UPDATE_FAILPOINTS = (
     "replica-after-switch",
     "replica-after-cleanup",
 )
+_MAX_COVERED_PROBE_COUNT = 20
 _OUTAGE_SECONDS = 25.0  # beyond a poll of the head and its timeout
 
 logger = logging.getLogger(__name__)
@@ -108,20 +111,25 @@ def lose_sharing_station(testbed: FaultTestbed) -> None:
                 line.expect_catching_up()
 
 
-def _list_bases(testbed: FaultTestbed) -> list[str]:
+def _read_head(testbed: FaultTestbed) -> Manifest:
     with audit.require_success("P5", "reading the head"):
-        head = testbed.client.get_manifest(COLOCATED.name, timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
-    return [shard.base for shard in head.shards]
+        return testbed.client.get_manifest(COLOCATED.name, timeout_seconds=LIVENESS_TIMEOUT_SECONDS)
+
+
+def _list_bases(testbed: FaultTestbed) -> list[str]:
+    return [shard.base for shard in _read_head(testbed).shards]
 
 
 def publish_until_compacted(testbed: FaultTestbed, *, all_shards: bool = False) -> None:
-    """Probes grow, since a full bank takes few rows. None is large enough to write new bases."""
-    bases, row_count = _list_bases(testbed), 4
+    """A bank that covers the workload takes few of its rows, so later probes lie outside it."""
+    bases, probe_indices = _list_bases(testbed), itertools.count()
 
     def list_problems() -> list[str]:
-        nonlocal row_count
-        audit.publish_probe(testbed.client, COLOCATED, row_count)
-        row_count = min(2 * row_count, COLOCATED.capacity // 10)
+        if next(probe_indices) < _MAX_COVERED_PROBE_COUNT:
+            audit.publish_probe(testbed.client, COLOCATED)
+        else:
+            noise_norm = 1.2 * _read_head(testbed).coverage_radius
+            audit.publish_probe(testbed.client, COLOCATED, 20, noise_norm)
         are_new = [base not in bases for base in _list_bases(testbed)]
         return [] if (all if all_shards else any)(are_new) else ["no version was compacted"]
 

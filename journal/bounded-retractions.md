@@ -29,4 +29,4 @@ history would take 51 GB. The budget follows the measured time, so they should a
 - **Newest first.** Cheapest first would apply the retractions without bank rows, which change no
   verdict, before all others.
 
-[A retraction that exceeds the budget by itself is split](bug-publication-deadline-not-enforced.md).
+[A retraction that exceeds the budget by itself is split](bugs/publication-deadline-not-enforced.md).

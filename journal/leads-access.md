@@ -6,13 +6,13 @@ The tests are in tests/security/, unless a path is given. "Read" means that the 
 | --- | --- |
 | Tokens never expire; no rate limit; the authority cannot be rotated | Missing features, which the manual states |
 | A cut-off node accepts a revoked token | No fix exists. It receives the same messages whether or not a token was revoked, and must keep scoring for valid ones. `test_a_cut_off_node_refuses_a_revoked_token` is expected to fail |
-| A lossy recovery undoes revocations | [Fixed](bug-recovery-undoes-revocations.md) for those that a surviving node saw |
+| A lossy recovery undoes revocations | [Fixed](bugs/recovery-undoes-revocations.md) for those that a surviving node saw |
 | `restore --keep-credentials` undoes later revocations | No fix exists if no node survives: the backup and the bundles are the same without the revocation. The command refuses until the operator confirms it. `test_restore_with_the_old_keys_keeps_a_later_revocation` in tests/cli/ is expected to fail |
-| A station that opens with a revoked token keeps its replica | [Fixed](bug-revoked-station-keeps-replica.md) |
-| The first administrator is unlisted | [Fixed](bug-unlisted-token-cannot-be-revoked.md) |
-| A credential reaches its part type's successor | [Fixed](bug-credential-passes-to-successor.md) |
-| A plant's node gets whole tokens, and any blob | [Fixed](bug-plant-node-privileges.md) |
-| It claims that an old head is current | [Fixed](bug-plant-node-claims-old-head.md) |
+| A station that opens with a revoked token keeps its replica | [Fixed](bugs/revoked-station-keeps-replica.md) |
+| The first administrator is unlisted | [Fixed](bugs/unlisted-token-cannot-be-revoked.md) |
+| A credential reaches its part type's successor | [Fixed](bugs/credential-passes-to-successor.md) |
+| A plant's node gets whole tokens, and any blob | [Fixed](bugs/plant-node-privileges.md) |
+| It claims that an old head is current | [Fixed](bugs/plant-node-claims-old-head.md) |
 | It returns wrong distances, or misreports liveness | As the manual says. Checking a nearest distance takes the whole bank, which is a replica |
 | A station's token adds arbitrary vectors to any bank; any token locates rows by distances | Within the table of roles: that is contributing and scoring |
 | After a restore it retracts its earlier contributions | Within that table. Read: if version numbers are ahead of the clock, it can retract some later ones too, whose rows it may withdraw anyway |

@@ -1,7 +1,7 @@
 # Leads on merging
 
-Three leads were bugs of [slow removals](bug-slow-removals-block-other-work.md) and of
-[unfit mergers](bug-unfit-node-keeps-merge-lease.md), and one [lost rows](bug-old-node-lists-retraction-parts.md).
+Three leads were bugs of [slow removals](bugs/slow-removals-block-other-work.md) and of
+[unfit mergers](bugs/unfit-node-keeps-merge-lease.md), and one [lost rows](bugs/old-node-lists-retraction-parts.md).
 
 ## Admission refuses a fleet's ordinary load: ruled out
 

@@ -122,5 +122,5 @@ to a third of a shard, so compare them with the last column.
 ## Not covered
 
 - The estimate omits the history that evicted rows covered. Only `merge_slowdown` reacts to it, one
-  version later. [Removals and other part types](bug-publication-deadline-not-enforced.md) count since 0.5.0.
+  version later. [Removals and other part types](bugs/publication-deadline-not-enforced.md) count since 0.5.0.
 - Nodes see each other's acknowledgements about half a second late, so each can admit into the same room.

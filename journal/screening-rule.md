@@ -113,7 +113,7 @@ uploads of 8 images were held.
 
 Neither was adopted: a hold is visible and costs a review, and a passed fault is silent. In those
 trials, with one and four accepted stations, the unchanged rule passes every upload at gain 0.3, and
-`clustered` at gain 2 against one station. [A third rule](bug-heavy-tails-are-held.md) was adopted later.
+`clustered` at gain 2 against one station. [A third rule](bugs/heavy-tails-are-held.md) was adopted later.
 
 ## Cumulative influence
 

@@ -58,5 +58,5 @@ meanwhile would use the inflated threshold. The first version also lowered the t
 and 0.2.0 fixtures by 1.4%, for a natural outlier that did not determine it. Now an upgrade changes a
 threshold only if outliers raise it by more than 2%.
 
-**Later changes:** [young banks](bug-young-bank-calibration.md) are refused, and a recalibration
-[can add outliers](bug-stained-calibration-part.md).
+**Later changes:** [young banks](bugs/young-bank-calibration.md) are refused, and a recalibration
+[can add outliers](bugs/stained-calibration-part.md).

@@ -65,7 +65,7 @@ def test_only_the_demo_imports_the_testing_package():
 
 def test_links_between_documents_resolve():
     broken_links = []
-    for pattern in ("*.md", "docs/**/*.md", "journal/*.md"):
+    for pattern in ("*.md", "docs/**/*.md", "journal/**/*.md"):
         for path in ROOT_DIRECTORY.glob(pattern):
             for link in re.findall(r"\]\((?!https?:)([^) ]+)\)", read_prose(path)):
                 name, _, anchor = link.partition("#")

@@ -1,8 +1,8 @@
 """Decides how near a row must be to a removed row to count as its copy. No I/O.
 
 A removal includes normal rows too, which have neighbors in every upload. So only a row that is far
-from all live rows can be a copy. journal/bug-removed-defect-returns-through-a-copy.md has the error
-rates of these constants.
+from all live rows can be a copy. journal/bugs/removed-defect-returns-through-a-copy.md has the
+error rates of these constants.
 """
 
 from __future__ import annotations

@@ -1,7 +1,7 @@
 """Tells whether the calibration parts cover each other far better than the bank does. No I/O.
 
 That shows a young bank whose distances have no gap: it lacks most kinds of patch, or the kinds
-overlap. journal/bug-bank-lacking-most-patches-calibrates.md has the measurements.
+overlap. journal/bugs/bank-lacking-most-patches-calibrates.md has the measurements.
 """
 
 from __future__ import annotations

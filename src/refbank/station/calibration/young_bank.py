@@ -3,7 +3,7 @@
 A kind of normal patch that the bank lacks scores like a defect. It differs from a stain in that it
 recurs: in other calibration parts, or as a kind of which the bank has only one or two rows. The
 number of such rare kinds predicts the number of missing kinds, as in the Good-Turing estimate.
-journal/bug-young-bank-calibration.md has the measurements behind the constants.
+journal/bugs/young-bank-calibration.md has the measurements behind the constants.
 """
 
 from __future__ import annotations

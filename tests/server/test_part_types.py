@@ -122,8 +122,8 @@ def test_deletion_covers_every_key_of_the_name_and_none_of_another():
             assert not is_deleted(function("door-2", *others)), name
 
 
-async def test_lifecycle_waits_until_every_member_has_been_seen_upgraded(nodes):
-    node, states = nodes[0], {"0": FEATURE_LEVEL, "1": 0}
+async def test_feature_level_waits_until_every_member_has_been_seen_upgraded(nodes):
+    node, states = nodes[0], {"0": FEATURE_LEVEL, "1": FEATURE_LEVEL - 1}
     feature_level = FeatureLevel(node.coordinator)
 
     def get_state(member):
@@ -132,27 +132,17 @@ async def test_lifecycle_waits_until_every_member_has_been_seen_upgraded(nodes):
 
     node.get_state, node.coordinator.announce_changes = get_state, nodes[1].after_merge
     with pytest.raises(ConflictError, match=r"remove, 1, 2$"):
-        await feature_level.require_upgraded_members("delete")
+        await feature_level.require_level(FEATURE_LEVEL, "delete")
     states["1"] = FEATURE_LEVEL
     with pytest.raises(ConflictError, match=r"remove, 2$"):  # It is down, and may be old.
-        await feature_level.require_upgraded_members("delete")
+        await feature_level.require_level(FEATURE_LEVEL, "delete")
     states["2"] = FEATURE_LEVEL
     await feature_level.record_level()
     del states["2"]
-    await FeatureLevel(node.coordinator).require_upgraded_members("delete")  # after a restart
-    states["2"] = 0
+    await FeatureLevel(node.coordinator).require_level(FEATURE_LEVEL, "delete")  # after a restart
+    states["2"] = FEATURE_LEVEL - 1
     with pytest.raises(ConflictError, match=r"remove, 2$"):
-        await feature_level.require_upgraded_members("delete")
-
-
-async def test_lifecycle_works_beside_nodes_of_release_0_4(nodes):
-    node = nodes[0]
-    node.coordinator.announce_changes = nodes[1].after_merge
-    node.get_state = lambda member: SimpleNamespace(
-        feature_level=FEATURE_LEVEL if member == node.member else 1
-    )
-    await FeatureLevel(node.coordinator).require_upgraded_members("delete")
-    assert node.catalog.feature_level == 1
+        await feature_level.require_level(FEATURE_LEVEL, "delete")
 
 
 def test_outdated_node_does_not_call_a_later_id_deleted(nodes):

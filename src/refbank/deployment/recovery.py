@@ -353,6 +353,7 @@ class _Recovery:
             **{key: msgspec.json.encode(head) for key, head in heads.items()},
             keys.MEMBERS: msgspec.json.encode(members),
             keys.EPOCH: str(epoch).encode(),
+            keys.EPOCH_NONCE: secrets.token_hex(8).encode(),
             keys.FIRST_VERSION: str(epoch).encode(),
             keys.CATALOG_CHANGED: b"1",
         }

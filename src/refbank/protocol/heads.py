@@ -35,6 +35,9 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     retracted_version: int | None = None
     # Its age counts only with a HeadConfirmation, which releases before 0.5.0 do not send.
     needs_confirmation: bool = False
+    # Each recovery draws a new one, and each restore a new cluster ID. Compare it only for
+    # equality. None until every node of the cluster runs release 0.6.0.
+    epoch: str | None = None
 
 
 class SignedHead(msgspec.Struct, frozen=True, kw_only=True):

@@ -140,7 +140,7 @@ class ContributionApi:
             max_row_count=MAX_CONTRIBUTION_ROW_COUNT,
         )
         origins = None
-        if query.origins_bytes and await self._node.feature_level.has_upgraded_members():
+        if query.origins_bytes:
             origins = await asyncio.to_thread(decode_origins, body[array_bytes:], len(vectors))
         was_held = request.headers.get(WAS_HELD_HEADER) == "true"
         try:
@@ -229,9 +229,6 @@ class ContributionApi:
             await self._authorize_station_retraction(
                 ingest, credential.subject, record.receipt, query.lost_digest
             )
-        elif not await self._node.feature_level.has_upgraded_members():
-            # A node of release 0.3.0 would acknowledge a resend without its unmatched retraction.
-            await ingest.read_contribution(retraction.contribution_id)
         return create_json_response(await ingest.retract_contribution(retraction))
 
     async def retract_contributions(self, request: web.Request) -> web.Response:

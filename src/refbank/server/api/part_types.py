@@ -140,11 +140,8 @@ class PartTypeApi:
         )
         return create_json_response(updated)
 
-    async def _update_part_type(
-        self, request: web.Request, action: str, **changes: object
-    ) -> web.Response:
+    async def _update_part_type(self, request: web.Request, **changes: object) -> web.Response:
         part_type = await self._find_part_type(request)
-        await self._node.feature_level.require_upgraded_members(f"{action} a part type")
         revision = parse_parameters(request.query, ChangeQuery).revision
         updated = await part_types.update_part_type(
             self._coordinator, part_type, revision, **changes
@@ -155,20 +152,19 @@ class PartTypeApi:
         capacity = (await read_message(request, CapacityRequest)).capacity
         archive = await self._node.archives.open_archive((await self._find_part_type(request)).name)
         await self._node.compaction_space.check_capacity(archive, capacity)
-        return await self._update_part_type(request, "resize", capacity=capacity)
+        return await self._update_part_type(request, capacity=capacity)
 
     async def retire_part_type(self, request: web.Request) -> web.Response:
-        return await self._update_part_type(request, "retire", is_retired=True)
+        return await self._update_part_type(request, is_retired=True)
 
     async def reactivate_part_type(self, request: web.Request) -> web.Response:
-        return await self._update_part_type(request, "reactivate", is_retired=False)
+        return await self._update_part_type(request, is_retired=False)
 
     async def delete_part_type(self, request: web.Request) -> web.Response:
         name, query = (
             request.match_info["part_type"],
             parse_parameters(request.query, DeletionQuery),
         )
-        await self._node.feature_level.require_upgraded_members("delete a part type")
         tombstone = await part_types.delete_part_type(
             self._coordinator, name, query.part_type_id, request[CREDENTIAL_KEY].subject
         )
@@ -176,6 +172,5 @@ class PartTypeApi:
 
     async def restore_tombstone(self, request: web.Request) -> web.Response:
         tombstone = await read_message(request, Tombstone)
-        await self._node.feature_level.require_upgraded_members("restore a deletion")
         await part_types.restore_tombstone(self._coordinator, tombstone)
         return create_json_response(tombstone)

@@ -140,7 +140,6 @@ class RestoreApi:
     async def restore_pack(self, request: web.Request) -> web.Response:
         """The other nodes copy the pack when they are asked for its blobs."""
         archive = await self._open_empty_archive(request)
-        await self._node.feature_level.require_upgraded_members("restore packs")
         await archive.fetcher.install_pack(digest := validate_digest(request.match_info["digest"]))
         return create_json_response(digest)
 

@@ -84,6 +84,5 @@ class WithdrawalApi:
     async def withdraw_rows(self, request: web.Request) -> web.Response:
         message = await read_message(request, WithdrawalRequest)
         _, withdrawals = await self._open_ledger(request)
-        await self._node.feature_level.require_upgraded_members("withdraw rows")
         result = await withdrawals.withdraw_rows(message, request[CREDENTIAL_KEY])
         return create_json_response(result)

@@ -13,7 +13,7 @@ from refbank.banks.packing import plan_packs, rewrite_damaged_packs, write_pack
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
-from refbank.server.cluster.catalog import LIFECYCLE_FEATURE_LEVEL, Catalog
+from refbank.server.cluster.catalog import Catalog
 from refbank.server.concurrency import log_failure
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import MAX_PACK_BLOB_COUNT, decode_digests
@@ -63,9 +63,6 @@ class Packer:
             await asyncio.sleep(sum(sizes.values()) / _BYTES_PER_SECOND)
 
     async def pack_archives(self) -> None:
-        """Wait until every node has been upgraded, since an older release cannot read packs."""
-        if self._catalog.feature_level < LIFECYCLE_FEATURE_LEVEL:
-            return
         lacks_space, stored_names = False, self._archives.list_stored_names()
         for archive in self._archives.list_opened():
             try:

@@ -39,9 +39,9 @@ Position = tuple[int, int]  # (epoch, revision)
 
 CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
-LIFECYCLE_FEATURE_LEVEL = 1  # part types are resized, retired and deleted; rows are withdrawn
 SPLIT_REMOVAL_FEATURE_LEVEL = 2  # the parts of a split removal are not listed as withdrawals
-FEATURE_LEVEL = SPLIT_REMOVAL_FEATURE_LEVEL  # of this release
+FEATURE_LEVEL_0_6 = 3  # the formats that release 0.6.0 adds, which a node of 0.5.0 cannot read
+FEATURE_LEVEL = FEATURE_LEVEL_0_6  # of this release
 
 logger = logging.getLogger(__name__)
 
@@ -100,6 +100,12 @@ def decode_first_version(records: Mapping[str, Record]) -> int:
 
 def decode_epoch(records: Mapping[str, Record]) -> int:
     return int(records[keys.EPOCH].value) if keys.EPOCH in records else 0
+
+
+def format_epoch(records: Mapping[str, Record]) -> str:
+    """Return `HeadStatement.epoch`. A recovery by release 0.5.0 changes only the number."""
+    record = records.get(keys.EPOCH_NONCE)
+    return f"{decode_epoch(records)}-{record.value.decode() if record else ''}"
 
 
 def decode_identity(records: Mapping[str, Record]) -> ClusterIdentity | None:
@@ -236,7 +242,8 @@ class Catalog:
         records = {key: record for key, record in self._records.items() if record.revision > after}
         if any(key.startswith(keys.TOMBSTONES) for key in records):  # Keys have been deleted.
             after, records = 0, dict(self._records)
-        if (seal := self._get_seal()) is not None and after and keys.IDENTITY not in records:
+        has_changed_all_heads = keys.IDENTITY in records or keys.FEATURE_LEVEL in records
+        if (seal := self._get_seal()) is not None and after and not has_changed_all_heads:
             names = {key.rpartition("/")[2] for key in records}
             heads = {name: head for name, head in seal.heads.items() if name in names}
             seal = msgspec.structs.replace(seal, heads=heads)
@@ -262,6 +269,8 @@ class Catalog:
         )
 
     def _create_head_statement(self, part_type: PartType) -> HeadStatement:
+        """Every storage node must derive the same statement from the same records, because a seal
+        covers it. A field that an older release lacks therefore waits for the feature level."""
         head = self.heads.get(part_type.name)
         version, digest = (head.version, head.digest) if head else (0, "")
         return HeadStatement(
@@ -271,6 +280,7 @@ class Catalog:
             digest=digest,
             retracted_version=head.retracted_version if head else None,
             needs_confirmation=True,
+            epoch=format_epoch(self._records) if self.feature_level >= FEATURE_LEVEL_0_6 else None,
         )
 
     def _get_seal(self) -> Seal | None:

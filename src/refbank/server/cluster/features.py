@@ -4,7 +4,6 @@ from __future__ import annotations
 
 from refbank.errors import ConflictError
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import LIFECYCLE_FEATURE_LEVEL
 from refbank.server.cluster.coordinator import Coordinator
 
 
@@ -25,9 +24,9 @@ class FeatureLevel:
             levels[member.node_id] = level
         return levels
 
-    def _list_outdated_ids(self) -> list[str]:
+    def _list_outdated_ids(self, level: int) -> list[str]:
         levels = self._list_member_levels()
-        return [node_id for node_id, level in levels.items() if level < LIFECYCLE_FEATURE_LEVEL]
+        return [node_id for node_id, member_level in levels.items() if member_level < level]
 
     def compute_common_level(self) -> int:
         return min(self._list_member_levels().values(), default=0)
@@ -43,14 +42,14 @@ class FeatureLevel:
                     {keys.FEATURE_LEVEL: b"%d" % level},
                 )
 
-    async def has_upgraded_members(self) -> bool:
+    async def has_level(self, level: int) -> bool:
+        """Return whether every member supports `level`. If so, the catalog has recorded that."""
         await self.record_level()
-        return not self._list_outdated_ids()
+        return not self._list_outdated_ids(level)
 
-    async def require_upgraded_members(self, action: str) -> None:
-        await self.record_level()
-        if outdated_ids := self._list_outdated_ids():
+    async def require_level(self, level: int, action: str) -> None:
+        if not await self.has_level(level):
             raise ConflictError(
-                f"cannot {action} before every node runs release 0.4.0 or later; upgrade and "
-                f"start, or remove, {', '.join(outdated_ids[:10])}"
+                f"cannot {action} before every node runs this release (feature_level={level}); "
+                f"upgrade and start, or remove, {', '.join(self._list_outdated_ids(level)[:10])}"
             )

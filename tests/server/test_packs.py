@@ -10,7 +10,6 @@ import pytest
 
 from refbank.banks import disk_space
 from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE, Packer
-from refbank.server.cluster.catalog import FEATURE_LEVEL
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -22,7 +21,7 @@ def packer(nodes, monkeypatch):
     archives = SimpleNamespace(
         list_opened=lambda: [nodes[0].archive], list_stored_names=lambda: "p"
     )
-    return Packer(nodes[0].catalog, archives, "0")
+    return Packer(archives, "0")
 
 
 async def publish_versions(node, seeds):
@@ -36,11 +35,9 @@ def count_packs(blobs):
     return len(blobs.packs.read_index().names)
 
 
-async def test_packing_waits_for_the_upgrade_and_for_disk_space(nodes, packer, monkeypatch):
+async def test_packing_waits_for_disk_space(nodes, packer, monkeypatch):
     node = nodes[0]
     await publish_versions(node, [1, 2, 3])
-    await packer.pack_archives()
-    node.catalog.feature_level = FEATURE_LEVEL
     with monkeypatch.context() as patches:
         patches.setattr(disk_space, "_compute_reserve_bytes", lambda total_bytes: total_bytes)
         await packer.pack_archives()

@@ -89,7 +89,7 @@ async def test_the_last_copy_is_reported_and_outlives_its_read_errors(
     (problem,) = scrubber.list_problems()
     assert problem.kind == "blob_unreadable" and digest in problem.message
     node.archive._repaired_loss_count = node.blobs.loss_count  # as after a restart
-    await Packer(node.catalog, scrubber, "0").pack_archive(node.archive)
+    await Packer(scrubber, "0").pack_archive(node.archive)
 
     read_faults.clear()
     await node.archive.maintain_archive()

@@ -191,7 +191,7 @@ class Node:
         self.removals = OrphanedRemovals(self.coordinator, self.archives, self.create_ingest)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
-        self._packer = Packer(self.catalog, self.archives, config.node_id)
+        self._packer = Packer(self.archives, config.node_id)
         self.reporter.add_problem_source(self._packer.list_problems)
         self.reporter.add_problem_source(self.archives.list_problems)
         self.tree_runner = TreeRunner(self.peers, self._workers, merge_thread_count)

@@ -13,7 +13,6 @@ from refbank.banks.packing import plan_packs, rewrite_damaged_packs, write_pack
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
-from refbank.server.cluster.catalog import Catalog
 from refbank.server.concurrency import log_failure
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import MAX_PACK_BLOB_COUNT, decode_digests
@@ -28,8 +27,8 @@ logger = logging.getLogger(__name__)
 
 
 class Packer:
-    def __init__(self, catalog: Catalog, archives: Archives, node_id: str) -> None:
-        self._catalog, self._archives, self._node_id = catalog, archives, node_id
+    def __init__(self, archives: Archives, node_id: str) -> None:
+        self._archives, self._node_id = archives, node_id
         self._lacks_space, self._pack_counts = False, dict[str, int]()
         self._blob_count = int(os.environ.get(PACK_BLOB_COUNT_VARIABLE, MAX_PACK_BLOB_COUNT))
 

@@ -10,7 +10,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 # Signed with each message, so that a signature for one purpose is invalid for every other.
 Purpose = Literal[
-    "token", "audience", "head", "catalog", "lineage", "receipt", "confirmation", "removals"
+    "token",
+    "audience",
+    "head",
+    "catalog",
+    "lineage",
+    "receipt",
+    "confirmation",
+    "removals",
+    "removed-rows",
 ]
 
 

@@ -273,6 +273,8 @@ class Catalog:
         covers it. A field that an older release lacks therefore waits for the feature level."""
         head = self.heads.get(part_type.name)
         version, digest = (head.version, head.digest) if head else (0, "")
+        is_upgraded = self.feature_level >= FEATURE_LEVEL_0_6
+        marker = self._records.get(keys.REMOVAL_MARKERS + part_type.name)
         return HeadStatement(
             cluster=self.identity,
             part_type=part_type,
@@ -280,7 +282,8 @@ class Catalog:
             digest=digest,
             retracted_version=head.retracted_version if head else None,
             needs_confirmation=True,
-            epoch=format_epoch(self._records) if self.feature_level >= FEATURE_LEVEL_0_6 else None,
+            epoch=format_epoch(self._records) if is_upgraded else None,
+            removal_revision=(marker.revision if marker else 0) if is_upgraded else None,
         )
 
     def _get_seal(self) -> Seal | None:

@@ -24,6 +24,7 @@ RATES = "catalog/rates/"  # its parts per second at each site
 REVOCATIONS = "catalog/revocations/"
 RECEIPT_KEYS = "catalog/receipt-keys/"  # public keys of the clusters that this one restores
 ROLLBACKS = "catalog/rollbacks/"  # while present, the part type's ledger and head do not change
+REMOVAL_MARKERS = "catalog/removal-markers/"  # written with each removal; only its revision counts
 UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
 LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
@@ -51,7 +52,17 @@ SCREENING_STATES = "reviews/influences/"  # what screening remembers of a statio
 
 def list_part_type_keys(part_type: str) -> list[str]:
     """Return every key and prefix that belongs to `part_type`, and that its deletion removes."""
-    named = (PART_TYPES, HEADS, CREATION_EPOCHS, DEMANDS, RATES, PENDING, LEASES, HOLDS)
+    named = (
+        PART_TYPES,
+        HEADS,
+        CREATION_EPOCHS,
+        DEMANDS,
+        RATES,
+        REMOVAL_MARKERS,
+        PENDING,
+        LEASES,
+        HOLDS,
+    )
     kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals", "radii")
     reviews = [f"{REVIEWS}{kind}/" for kind in kinds]
     nested = (TAILS, HELD_UPLOADS, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)

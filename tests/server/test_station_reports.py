@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import pytest
 
 from refbank import errors
-from refbank.protocol.stations import ReceivedReport, StationReport
-from refbank.server import station_reports
+from refbank.protocol.stations import ReceivedReport, ReportedDefect, StationReport, SyncStatus
+from refbank.server import station_problems, station_reports
 from refbank.server.replica_reports import ReplicaReports
 from refbank.server.station_reports import EXPIRY_SECONDS, ReportTable
 
@@ -64,7 +64,7 @@ def test_a_station_that_is_cut_off_lags_a_later_retraction(fields, expected):
     kinds = [
         problem.kind
         for received in table.list_reports(now)
-        for problem in station_reports.find_station_problems("door", received, 5, now)
+        for problem in station_problems.find_station_problems("door", received, 5, now)
     ]
     assert kinds == expected
 
@@ -82,12 +82,53 @@ def test_a_station_that_is_cut_off_lags_a_later_retraction(fields, expected):
 )
 def test_a_threshold_far_from_the_median_is_a_problem(thresholds, expected):
     table, now = ReportTable(), EXPIRY_SECONDS
-    table.add_report("cut-off", StationReport(session_id="a", scoring="local", threshold=99), 0.0)
+    table.add_report("expired", StationReport(session_id="a", threshold=99), 0.0)
     for index, threshold in enumerate(thresholds):
         table.add_report(f"s{index}", StationReport(session_id="a", threshold=threshold), now)
-    problems = station_reports.find_threshold_problems("door", table.list_reports(now), now)
+    problems = station_problems.find_threshold_problems("door", table.list_reports(now), now)
     for problem, (index, effect) in zip(problems, expected, strict=True):
         assert problem.subject == f"door/s{index}" and effect in problem.message
+
+
+@pytest.mark.parametrize("age_seconds", [EXPIRY_SECONDS + 1, 29 * 86400])
+@pytest.mark.parametrize(
+    ("fields", "kind"),
+    [
+        ({"has_young_bank": True}, "station_young_bank"),
+        ({"passing_defects": (ReportedDefect("d", (), True),)}, "known_defect_overridden"),
+        ({"passing_defects": (ReportedDefect("d", (), False),)}, "known_defect_passes"),
+        ({"threshold": 2.0}, "station_threshold_outlying"),
+        ({"loaded_version": 4}, "station_lags_retraction"),
+        ({"needs_recalibration": True}, "station_needs_recalibration"),
+        ({"has_shift": True}, "station_shift"),
+        ({"uninspected_share": 0.5}, "station_not_inspecting"),
+        ({"sync": SyncStatus(failure_count=2, error="no route")}, "station_sync_failing"),
+    ],
+)
+def test_a_cut_off_station_keeps_its_problem_until_it_closes(fields, kind, age_seconds):
+    def list_problems():
+        reports = table.list_reports(age_seconds)
+        return [
+            *station_problems.find_station_problems("door", reports[0], 5, age_seconds),
+            *station_problems.find_threshold_problems("door", reports, age_seconds),
+        ]
+
+    table = ReportTable()
+    table.add_report("s1", StationReport(session_id="a", scoring="local", **fields), 0.0)
+    table.add_report("s2", StationReport(session_id="a", threshold=1.0), age_seconds)
+    (problem,) = list_problems()
+    assert (problem.kind, problem.subject) == (kind, "door/s1")
+    assert f"{age_seconds / 60:.0f} minutes old" in problem.message
+    table.add_report("s1", StationReport(session_id="b", is_closed=True), age_seconds)
+    assert list_problems() == []
+
+
+def test_a_high_threshold_stays_a_problem_when_the_other_station_is_cut_off():
+    table, now = ReportTable(), 2 * EXPIRY_SECONDS
+    table.add_report("s1", StationReport(session_id="a", scoring="local", threshold=1.0), 0.0)
+    table.add_report("s2", StationReport(session_id="a", threshold=2.0), now)
+    (problem,) = station_problems.find_threshold_problems("door", table.list_reports(now), now)
+    assert problem.subject == "door/s2" and "pass defects" in problem.message
 
 
 @pytest.mark.parametrize("events", ["abAbcBcdCd", "aAbabababab", "aAbabBcbcCdcd"])

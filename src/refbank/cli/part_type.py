@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import secrets
 import sys
 from collections.abc import Sequence
 from typing import Annotated
@@ -20,8 +21,9 @@ from refbank.cli.options import (
 from refbank.cli.output import format_time, print_fields, print_json, print_records
 from refbank.cli.selection import YesOption, confirm_action
 from refbank.client.sync_client import Client
-from refbank.errors import InvalidInputError
+from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.messages import DEFAULT_CAPACITY, DEFAULT_EPSILON, PartType, Tombstone
+from refbank.protocol.stations import StationReport
 
 application = typer.Typer()
 
@@ -167,6 +169,21 @@ def reactivate_part_type(
     """Undo `retire`."""
     with open_client(config) as client:
         _print_part_type(client.reactivate_part_type(name), as_json)
+
+
+@application.command("forget-station")
+def forget_station(
+    name: PartTypeArgument,
+    station_id: Annotated[str, typer.Argument(help="Of a PC that is out of service.")],
+    config: ConfigOption = DEFAULT_CONFIG,
+) -> None:
+    """Remove a silent station and its problems from the status, until it reports again."""
+    with open_client(config) as client:
+        if station_id not in {item.station_id for item in client.list_station_reports(name)}:
+            raise NotFoundError(f"part_type={name!r} has no report of station_id={station_id!r}")
+        report = StationReport(session_id=secrets.token_hex(8), is_closed=True)
+        client.send_station_report(name, station_id, report)
+    print(f"The status no longer lists station {station_id} on {name}.")
 
 
 def _preview_deletion(client: Client, part_type: PartType) -> None:

@@ -13,6 +13,7 @@ REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
 MAX_REPORTED_ID_COUNT = 20
 MAX_REPORT_BYTES = 4096
+MIN_REPORTED_SYNC_FAILURE_COUNT = 2  # in a row, from which the status lists a problem
 MAX_SESSION_COUNT = 8  # that a station and its collector remember
 # The largest valid residual_radius, and the default. It says that nothing bounds the patches behind
 # a contribution.
@@ -22,6 +23,20 @@ _Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 _Name = Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,64}$")]
 _SessionId = Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]
 _Share = Annotated[float, Meta(ge=0, le=1)]
+_Reason = Annotated[str, Meta(max_length=MAX_REASON_LENGTH)]
+
+
+def truncate_reason(text: str) -> str:
+    """Limit the bytes, since a node refuses a whole report above MAX_REPORT_BYTES."""
+    return text.encode(errors="replace")[:MAX_REASON_LENGTH].decode(errors="ignore")
+
+
+class SyncStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """What keeps a station's approvals from the bank."""
+
+    failure_count: Annotated[int, Meta(ge=0)] = 0  # of its last syncs, in a row
+    error: _Reason | None = None  # of the last of them
+    budget_notice: _Reason | None = None  # which budget is used up
 
 
 class ReportedDefect(msgspec.Struct, frozen=True):
@@ -44,9 +59,9 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     has_young_bank: bool = False  # as its calibration parts show
     has_shared_id: bool = False  # the ledger shows another PC's uploads under its ID
     scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now
-    scoring_reason: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None
+    scoring_reason: _Reason | None = None
     loaded_version: _Version | None = None  # of its replica
-    replica_stall: Annotated[str, Meta(max_length=MAX_REASON_LENGTH)] | None = None  # its cause
+    replica_stall: _Reason | None = None  # its cause
     is_closed: bool = False  # this is the session's last report
     threshold: Annotated[float, Meta(ge=0)] | None = None  # None without a calibration
     recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe
@@ -59,6 +74,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     passing_defects: Annotated[
         tuple[ReportedDefect, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)
     ] = ()
+    sync: SyncStatus = SyncStatus()
 
 
 class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -14,6 +14,7 @@ from prometheus_client.registry import Collector
 
 from refbank.protocol.messages import ClusterStatus, OpenStation, StationStatus
 from refbank.server.problems import count_tolerated_failures, list_storage_groups
+from refbank.server.score_refusals import ScoreRefusals
 
 # 0.1 s, the latency target, is a bucket boundary.
 _BUCKET_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60)
@@ -21,6 +22,7 @@ _REQUESTS = Counter("refbank_requests", "Answered API requests.", ["path", "stat
 _REQUEST_SECONDS = Histogram(
     "refbank_request_seconds", "Time to answer a request.", ["path"], buckets=_BUCKET_SECONDS
 )
+SCORE_REFUSALS = ScoreRefusals()  # of the process, like the request counters
 
 
 @functools.cache
@@ -33,6 +35,8 @@ def record_request(path: str, status: int | str, seconds: float) -> None:
     counter, histogram = _get_series(path, status)
     counter.inc()
     histogram.observe(seconds)
+    if path.endswith("scores") and isinstance(status, int):
+        SCORE_REFUSALS.record_response(status, time.monotonic())
 
 
 def _create_gauge(

@@ -1,7 +1,7 @@
 """The last reports of stations that score on a replica, stored on each storage node's disk.
 
 Such a station goes on inspecting while it is cut off, and cannot report again to a restarted or
-new collector. Its last report is the only evidence that it lacks a retraction.
+new collector. Its last report is the only evidence that it may pass defects.
 """
 
 from __future__ import annotations
@@ -16,7 +16,7 @@ from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server.concurrency import Signal
 from refbank.system.files import read_checked_file, write_checked_file
 
-REPLICA_EXPIRY_SECONDS = 86400.0
+REPLICA_EXPIRY_SECONDS = 30 * 86400.0
 _FILE_NAME = "replica-reports-1"  # 1 is the format version
 
 _Reports = dict[str, dict[str, ReceivedReport]]  # by part type ID and station ID

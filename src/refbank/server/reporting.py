@@ -25,6 +25,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.held_uploads import decode_held_entries
 from refbank.server.ledger.tail import Tail
+from refbank.server.metrics import SCORE_REFUSALS
 from refbank.server.problems import (
     create_missing_report_problem,
     list_late_publications,
@@ -96,7 +97,9 @@ class Reporter:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
         self._rate_filter = _DemandFilter(keys.RATES, 1.1, _MIN_RATE_CHANGE)
-        self._problem_sources: list[Callable[[], Iterable[Problem]]] = []
+        self._problem_sources: list[Callable[[], Iterable[Problem]]] = [
+            lambda: SCORE_REFUSALS.list_problems(self._peers.member.node_id, time.monotonic())
+        ]
 
     def add_problem_source(self, list_own_problems: Callable[[], Iterable[Problem]]) -> None:
         """Add this node's findings to every status. `list_own_problems` must not block."""

@@ -11,9 +11,8 @@ import asyncio
 import contextlib
 import functools
 import math
-import statistics
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -31,6 +30,11 @@ from refbank.server.archive.archives import Archives
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.replica_reports import REPLICA_EXPIRY_SECONDS, ReplicaReports, has_replica
+from refbank.server.station_problems import (
+    find_station_problems,
+    find_threshold_problems,
+    lags_retraction,
+)
 
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
 COPY_INTERVAL_SECONDS = 10.0  # of `ReplicaReports`: to the disk, and from the group's other nodes
@@ -40,9 +44,6 @@ MAX_STATION_COUNT = 50_000  # of one part type
 _MAX_REPLACED_COUNT = 64  # sessions of one station
 # A late report of a closed session causes two returns to a known session: A, B, A, B.
 _MIN_RETURN_COUNT = 3
-# Of a threshold and its part type's median, either way. See journal/station-thresholds.md.
-_MAX_THRESHOLD_RATIO = 1.15
-_MAX_UNINSPECTED_SHARE = 0.05  # as in deploy/alerts.yml
 
 
 def _get_expiry_seconds(report: StationReport) -> float:
@@ -141,148 +142,6 @@ class ReportTable:
         ]
 
 
-def lags_retraction(report: StationReport, retracted_version: int) -> bool:
-    """`retracted_version` is the newest version that retracts a contribution, or 0."""
-    return has_replica(report) and 0 < (report.loaded_version or 0) < retracted_version
-
-
-def _find_defect_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
-    """An alert has only a problem's kind and subject, so each contribution is a subject too."""
-    station_id, defects = received.station_id, received.report.passing_defects
-    if overridden_ids := [defect.defect_id for defect in defects if defect.is_overridden]:
-        yield Problem(
-            kind="known_defect_overridden",
-            subject=f"{part_type}/{station_id}",
-            message=f"Station {station_id} passes parts of {part_type} by an override, although "
-            f"these known defects would pass too: {', '.join(overridden_ids)}. Retract the "
-            "contributions in its state, or call remove_known_defect.",
-        )
-    if blocking := [defect for defect in defects if not defect.is_overridden]:
-        contribution_ids = {i: None for defect in blocking for i in defect.contribution_ids}
-        yield Problem(
-            kind="known_defect_passes",
-            subject=f"{part_type}/{station_id}",
-            message=f"Station {station_id} passes no part of {part_type}, because these known "
-            f"defects would pass: {', '.join(defect.defect_id for defect in blocking)}. "
-            + (
-                f"Retract the contributions {', '.join(contribution_ids)}"
-                if contribution_ids
-                else "Check its calibration, and known_defects in its state"
-            )
-            + ", or call override_known_defect.",
-        )
-    for defect in blocking:
-        for contribution_id in defect.contribution_ids:
-            yield Problem(
-                kind="contribution_covers_defect",
-                subject=f"{part_type}/{contribution_id}",
-                message=f"Contribution {contribution_id} makes the known defect {defect.defect_id} "
-                f"of station {station_id} pass. Review it, then retract it.",
-            )
-
-
-def find_station_problems(
-    part_type: str, received: ReceivedReport, retracted_version: int, now: float
-) -> Iterator[Problem]:
-    subject = f"{part_type}/{received.station_id}"
-    if lags_retraction(received.report, retracted_version):
-        yield Problem(
-            kind="station_lags_retraction",
-            subject=subject,
-            message=f"Station {received.station_id} scored on version "
-            f"{received.report.loaded_version} of {part_type} when it last reported, "
-            f"{now - received.received_at:.0f} s ago. Version {retracted_version} retracts rows, "
-            "so it may pass defects. Check its network, and replica_error of its get_state().",
-        )
-    if now - received.received_at >= EXPIRY_SECONDS:
-        return
-    if received.report.replica_stall is not None and not received.report.is_closed:
-        yield Problem(
-            kind="station_replica_stuck",
-            subject=subject,
-            message=f"The replica of station {received.station_id} on {part_type} does not follow "
-            f"the head; {received.report.replica_stall}",
-        )
-    share = received.report.uninspected_share or 0.0
-    if share > _MAX_UNINSPECTED_SHARE and not received.report.is_closed:
-        yield Problem(
-            kind="station_not_inspecting",
-            subject=subject,
-            message=f"Station {received.station_id} has not inspected {share:.1%} of its last "
-            f"{received.report.recent_part_count} parts of {part_type}. Read the reason of its "
-            "verdicts, for example with `refbank station explain`.",
-        )
-    if received.report.needs_recalibration:
-        yield Problem(
-            kind="station_needs_recalibration",
-            subject=subject,
-            message=f"The threshold of station {received.station_id} on {part_type} is capped, or "
-            "its calibration parts are corrupt, so it may reject normal parts. Review the recent "
-            "contributions and retractions, then call calibrate_threshold with current normal "
-            "parts.",
-        )
-    if received.report.has_young_bank:
-        yield Problem(
-            kind="station_young_bank",
-            subject=subject,
-            message=f"The bank of {part_type} lacks patches of many calibration parts of station "
-            f"{received.station_id}, so that station may pass defects or reject normal parts. "
-            "Approve more parts there; its threshold then recovers by itself.",
-        )
-    yield from _find_defect_problems(part_type, received)
-    if received.report.has_shift:
-        yield Problem(
-            kind="station_shift",
-            subject=subject,
-            message=f"The recent parts of station {received.station_id} on {part_type} differ from "
-            "its calibration parts, so it shares no approved part. Check its lens, focus and "
-            "lighting. If the change is intended, call calibrate_threshold with current parts.",
-        )
-    if count := received.report.unconfirmed_batch_count:
-        batch_ids = received.report.unconfirmed_batch_ids
-        yield Problem(
-            kind="station_unconfirmed_batches",
-            subject=subject,
-            message=f"Station {received.station_id} keeps {count} approval batches of {part_type} "
-            f"that are unlike its calibration parts: {', '.join(map(str, batch_ids))}"
-            f"{', ...' * (count > len(batch_ids))}. Look at their images, then call confirm_batch "
-            "or withdraw_batch for each.",
-        )
-    if received.has_concurrent_session or received.report.has_shared_id:
-        yield Problem(
-            kind="shared_station_id",
-            subject=subject,
-            message=f"Several PCs use station_id={received.station_id!r} on {part_type}. Give "
-            "each its own ID, credential and state directory.",
-        )
-
-
-def find_threshold_problems(
-    part_type: str, reports: Sequence[ReceivedReport], now: float
-) -> Iterator[Problem]:
-    """Name the stations whose threshold is far from the median of their part type.
-
-    Of two middle values the lower counts, since a high threshold fails silently.
-    """
-    thresholds = {
-        received.station_id: received.report.threshold
-        for received in reports
-        if received.report.threshold is not None and now - received.received_at < EXPIRY_SECONDS
-    }
-    median = statistics.median_low(thresholds.values() or [0.0])
-    for station_id, threshold in thresholds.items():
-        if max(threshold, median) > _MAX_THRESHOLD_RATIO * min(threshold, median):
-            effect = "pass defects" if threshold > median else "reject normal parts"
-            yield Problem(
-                kind="station_threshold_outlying",
-                subject=f"{part_type}/{station_id}",
-                message=f"The threshold of station {station_id} on {part_type} is "
-                f"{threshold:.4g}, and the median of {len(thresholds)} stations is {median:.4g}, "
-                f"so it may {effect}. Check its camera, calibration parts and false_reject_rate, "
-                "then call calibrate_threshold.",
-            )
-
-
 class StationReports:
     """Routes each report to its part type's collector."""
 
@@ -360,7 +219,11 @@ class StationReports:
         """Yield each report with its part type and that one's newest retracting version."""
         archives = {archive.name: archive for archive in self._archives.list_opened()}
         for name in self._list_collected_names():
-            version = archives[name].store.history.retracted_version if name in archives else 0
+            head = self._catalog.heads.get(name)
+            version = max(
+                archives[name].store.history.retracted_version if name in archives else 0,
+                (head and head.retracted_version) or 0,
+            )
             for received in self.get_table(name).list_reports(now):
                 yield name, received, version
 

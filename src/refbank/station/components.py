@@ -48,6 +48,7 @@ from refbank.station.replica.source import ClientSource
 from refbank.station.reports import ReportSender
 from refbank.station.state_directory import open_state_directory
 from refbank.station.state_reader import StateReader
+from refbank.station.sync_status import SyncMonitor
 
 _RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
 
@@ -139,6 +140,7 @@ class Components:
             )
             self.known_defects = KnownDefects(directory, self.reports.request_report)
             stack.callback(self.known_defects.close)
+            self.sync_monitor = SyncMonitor(directory, self.reports.request_report)
             self.state_reader = StateReader(
                 station_id=station_id,
                 audit=self.audit,
@@ -153,6 +155,7 @@ class Components:
                 paths=self.paths,
                 reference_set=self.reference_set,
                 reports=self.reports,
+                sync_monitor=self.sync_monitor,
                 synchronizer=self.synchronizer,
             )
             self.reports.start()

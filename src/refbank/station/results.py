@@ -93,6 +93,8 @@ class StationState:
     has_shared_id: bool  # another PC uses this station ID
     cluster_id: str | None  # of the cluster that the state directory belongs to
     last_sync_error: str | None
+    failed_sync_count: int  # in a row, up to the last sync
+    budget_notice: str | None  # why approved patches wait, or approvals are refused
     audit_error: str | None  # why verdicts wait in memory instead of being stored
     unaudited_verdict_count: int  # dropped since the start, because too many were waiting
     scoring: ScoringPath  # where the next part is scored

@@ -7,11 +7,11 @@ import time
 
 from refbank.protocol.ledger import compute_contribution_id
 from refbank.protocol.stations import (
-    MAX_REASON_LENGTH,
     MAX_REPORTED_ID_COUNT,
     ReceivedReport,
     ReportedDefect,
     StationReport,
+    truncate_reason,
 )
 from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import Calibrator
@@ -30,6 +30,7 @@ from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.reports import ReportSender, truncate_report
 from refbank.station.results import HeldUpload, StationState
+from refbank.station.sync_status import SyncMonitor
 
 _REPORT_TIMEOUT_SECONDS = 2.0
 
@@ -51,6 +52,7 @@ class StateReader:
     paths: ScoringPaths
     reference_set: ReferenceSet
     reports: ReportSender
+    sync_monitor: SyncMonitor
     synchronizer: Synchronizer
 
     def has_foreign_uploads(self) -> bool:
@@ -87,9 +89,9 @@ class StateReader:
             has_young_bank=bool(threshold and threshold.calibration.has_young_bank),
             has_shared_id=self.has_foreign_uploads(),
             scoring=choice.paths[0],
-            scoring_reason=choice.reason[:MAX_REASON_LENGTH],
+            scoring_reason=truncate_reason(choice.reason),
             loaded_version=self.paths.get_status().version or None,
-            replica_stall=stall and stall[:MAX_REASON_LENGTH],
+            replica_stall=stall and truncate_reason(stall),
             is_closed=is_closed,
             threshold=None if threshold is None else threshold.calibration.threshold,
             recent_part_count=rates.part_count,
@@ -99,6 +101,7 @@ class StateReader:
             unconfirmed_batch_count=len(unconfirmed_ids),
             unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
+            sync=self.sync_monitor.get_status(),
         )
         return client.send_station_report(
             self.bank.part_type,
@@ -120,6 +123,7 @@ class StateReader:
             choice, replica = self.paths.select_paths(), self.paths.get_status()
             unconfirmed = self.reference_set.list_unconfirmed_batches()
             rates, defects = self.outcomes.compute_rates(), self.known_defects.list_states()
+            sync = self.sync_monitor.get_status()
             withdrawn_ids = list_withdrawn_batches(self.database)
             suspects = [entry for entry in entries if entry.is_suspect(quarantined_ids)]
             return StationState(
@@ -164,7 +168,9 @@ class StateReader:
                 uninspected_share=rates.uninspected_share,
                 has_shared_id=self.has_foreign_uploads() or self.reports.has_concurrent_session,
                 cluster_id=None if cluster is None else cluster.cluster_id,
-                last_sync_error=None if error is None else str(error),
+                last_sync_error=sync.error if error is None else str(error),
+                failed_sync_count=sync.failure_count,
+                budget_notice=sync.budget_notice,
                 audit_error=self.audit.error,
                 unaudited_verdict_count=self.audit.dropped_count,
                 scoring=choice.paths[0],

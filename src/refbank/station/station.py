@@ -19,6 +19,7 @@ from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import (
     InvalidInputError,
+    OverloadedError,
     RefbankError,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
@@ -42,6 +43,7 @@ from refbank.station.options import (
 from refbank.station.replica.status import ScoringMode
 from refbank.station.results import StationState, Verdict
 from refbank.station.running_calls import RunningCalls, check_not_reentrant
+from refbank.station.sync_status import describe_upload_budget
 from refbank.vectors import convert_to_rows, quote_shape
 
 DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
@@ -220,14 +222,20 @@ class Station:
         components = self._components
         self._check_writable()
         model = parts.model if (parts := components.calibrator.parts) else None
-        return components.database.run_interruptible(
-            components.approvals.add_batch,
-            patches,
-            validate_part_id(part_id),
-            model,
-            components.monitor.has_shift,
-            deduplicate,
-        )
+        try:
+            batch_id = components.database.run_interruptible(
+                components.approvals.add_batch,
+                patches,
+                validate_part_id(part_id),
+                model,
+                components.monitor.has_shift,
+                deduplicate,
+            )
+        except OverloadedError as error:
+            components.sync_monitor.record_approval(error)
+            raise
+        components.sync_monitor.record_approval(None)
+        return batch_id
 
     @_defer_close
     def confirm_batch(self, batch_id: int) -> None:
@@ -274,6 +282,8 @@ class Station:
         If the cluster is unavailable for `timeout_seconds`, the summary stays in the outbox for
         the next sync, and `get_state().last_sync_error` gives the cause. An upload that is held
         for review is listed in `get_state().held_uploads`. Other errors are raised.
+        If patches wait because `upload_vectors_per_hour` is used up, `get_state().budget_notice`
+        and the log say so.
         """
         components = self._components
         self._check_writable()  # A forked child may have inherited the lock while it was held.
@@ -281,13 +291,22 @@ class Station:
         with self._sync_lock:
             self._check_open()
             bank = components.get_sync_bank(validate_timeout(timeout_seconds))
-            receipts = components.database.run_interruptible(
-                components.synchronizer.sync_contributions,
-                bank,
-                components.paths.get_local_manifest,
-            )
+            synchronizer = components.synchronizer
+            try:
+                receipts = components.database.run_interruptible(
+                    synchronizer.sync_contributions, bank, components.paths.get_local_manifest
+                )
+            except Exception as error:
+                components.sync_monitor.record_sync(error, None)
+                raise
             properties = components.database.read_properties()
-            if components.synchronizer.last_error is None:
+            budget_notice = describe_upload_budget(
+                components.reference_set.count_patches()[1],
+                properties.spent_vector_count,
+                components.options.upload_vectors_per_hour,
+            )
+            components.sync_monitor.record_sync(synchronizer.last_error, budget_notice)
+            if synchronizer.last_error is None:
                 # An idle line should not restart with a threshold from many versions ago.
                 components.calibrator.request_version(properties.checked_version)
                 if components.state_reader.has_foreign_uploads():

@@ -40,6 +40,18 @@ class ResponseTooLargeError(UnavailableError):
     """The gateway of etcd 3.4.16 drops a response above 4 MiB. The request has been applied."""
 
 
+class _GatewayError(msgspec.Struct):
+    message: str
+
+
+def _decode_error_message(content: bytes) -> str:
+    """The gateway answers with JSON, and etcd's other endpoints with plain text."""
+    try:
+        return msgspec.json.decode(content, type=_GatewayError).message
+    except (msgspec.DecodeError, UnicodeError):
+        return content.decode(errors="replace")
+
+
 class EtcdClient:
     def __init__(
         self,
@@ -98,7 +110,7 @@ class EtcdClient:
             raise UnavailableError(f"etcd at {endpoint} did not answer: {cause}") from error
         if response.status == 200:
             return content
-        message = content.decode(errors="replace")
+        message = _decode_error_message(content)
         error_type = UnavailableError
         if any(rejection in message for rejection in _REJECTION_MESSAGES):
             error_type = RequestRejectedError

@@ -140,7 +140,10 @@ class _Session(FrameConnection):
             if extension.part_type:
                 self._node.coordinator.check_part_type_access(self._credential, extension.part_type)
             key = (options.caller.credential_id, options.priority)
-            self.send_frame(msgspec.json.encode(self.workers.answer_probe(key)))
+            reply = self.workers.answer_probe(key)
+            self.send_frame(msgspec.json.encode(reply))
+            if reply.is_full:  # The client then refuses the part without sending it.
+                record_request(SHARD_SCORES_PATH, OverloadedError.http_status, 0.0)
             return
         # After a background call, the next large one on this connection is probably bulk too.
         live_bytes = MAX_LIVE_PATCH_COUNT * len(frame.body) / max(request.patch_count, 1)

@@ -218,7 +218,14 @@ class StationApi:
 
         def run_sync(timeout_seconds: float) -> messages.SyncResult:
             receipts = self.station.sync_contributions(timeout_seconds=timeout_seconds)
-            return messages.SyncResult(receipts, self.station.get_state().last_sync_error)
+            state = self.station.get_state()
+            return messages.SyncResult(
+                receipts=receipts,
+                error=state.last_sync_error,
+                failed_sync_count=state.failed_sync_count,
+                waiting_patch_count=state.waiting_patch_count,
+                budget_notice=state.budget_notice,
+            )
 
         result = await self.syncs.request_sync(
             lambda seconds: self.threads.run_call(run_sync, seconds), query.timeout_seconds

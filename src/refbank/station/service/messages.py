@@ -86,6 +86,9 @@ class Withdrawal(msgspec.Struct, frozen=True):
 class SyncResult(msgspec.Struct, frozen=True):
     receipts: list[Receipt]
     error: str | None  # why the sync is incomplete; the next one resumes it
+    failed_sync_count: int  # in a row, this one included
+    waiting_patch_count: int  # approved, and left to later syncs
+    budget_notice: str | None  # which budget is used up
 
 
 class Done(msgspec.Struct, frozen=True):

@@ -7,10 +7,13 @@ import io
 import sys
 from collections.abc import Callable, Sequence
 from importlib import import_module
+from pathlib import Path
+from typing import Any
 
 import typer
 
 from refbank.errors import InvalidInputError, RefbankError
+from refbank.system.paths import check_local_path
 
 # name: ("module:function or Typer group" within this package, summary)
 COMMANDS = {
@@ -61,11 +64,37 @@ def create_application(command_name: str | None) -> typer.Typer:
     return application
 
 
+def _require_local_path(parameter: Any) -> None:
+    """Check the text of each value that becomes a Path, since the conversion drops a leading ./"""
+    convert_value = parameter.process_value
+
+    def process_value(context: object, text: Any) -> object:
+        value = convert_value(context, text)
+        is_repeated = isinstance(value, list | tuple)
+        for item_text, item in (
+            zip(text or (), value, strict=False) if is_repeated else [(text, value)]
+        ):
+            if isinstance(item, Path):
+                check_local_path(str(item_text), parameter.opts[0])
+        return value
+
+    parameter.process_value = process_value
+
+
+def _require_local_paths(command: Any) -> None:
+    for parameter in command.params:
+        _require_local_path(parameter)
+    for subcommand in getattr(command, "commands", {}).values():
+        _require_local_paths(subcommand)
+
+
 def _load_command(command_name: str | None) -> Callable[..., object]:
     """Hide the imported modules from the garbage collector, which is slow to scan them."""
     gc.disable()
     try:
-        return typer.main.get_command(create_application(command_name))
+        command = typer.main.get_command(create_application(command_name))
+        _require_local_paths(command)
+        return command
     finally:
         gc.freeze()
         gc.enable()

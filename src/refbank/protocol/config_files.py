@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from refbank.errors import InvalidInputError
+from refbank.system.paths import check_local_path
 
 T = TypeVar("T")
 
@@ -41,6 +42,7 @@ def read_config_file(path: Path, config_type: type[T]) -> T:
     def resolve_path(_: type, value: Any) -> Path:
         if not isinstance(value, str) or not value:
             raise ValueError(f"Expected a path, got {value!r}")
+        check_local_path(value, "path")
         return path.absolute().parent / Path(value).expanduser()
 
     try:

@@ -24,6 +24,7 @@ from blake3 import blake3
 from refbank.errors import UnavailableError
 from refbank.protocol.limits import validate_digest
 from refbank.storage.blob_files import BlobFile, suppress_media_errors
+from refbank.storage.disk_reserve import check_blob_space
 from refbank.storage.packs import Digests, Packs, encode_digests
 from refbank.system.files import (
     AtomicFile,
@@ -37,6 +38,7 @@ T = TypeVar("T")
 
 ALIGNMENT_BYTES = 64
 _LISTING_BATCH_SIZE = 4096
+_SPACE_CHECK_BYTES = 2**18  # A smaller blob, such as a manifest, may use the reserve.
 _UNREADABLE_SUFFIX = ".unreadable"
 
 logger = logging.getLogger(__name__)
@@ -78,9 +80,13 @@ class BlobWriter:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._file = AtomicFile(directory)
-        self._hasher = blake3()
+        self._hasher, self._unchecked_bytes = blake3(), 0
 
     def write(self, chunk: bytes | memoryview) -> None:
+        self._unchecked_bytes += (byte_count := memoryview(chunk).nbytes)
+        if self._unchecked_bytes >= _SPACE_CHECK_BYTES:
+            check_blob_space(self._directory, byte_count)
+            self._unchecked_bytes = 0
         self._hasher.update(chunk)
         self._file.write(chunk)
 

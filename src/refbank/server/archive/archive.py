@@ -38,6 +38,7 @@ from refbank.server.concurrency import Signal
 from refbank.server.ledger.held_uploads import list_held_blobs
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
+from refbank.storage.disk_reserve import check_upload_space
 from refbank.storage.packs import Digests, decode_digests
 from refbank.system.files import sync_directory, sync_file
 
@@ -58,6 +59,7 @@ class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
     head_version: int  # the head that the writer's transaction is conditional on; 0 for none
     entries: list[Entry] = []  # committed to the tail; see entry_copies.py
     part_type_id: str | None = None
+    is_upload: bool = False  # not yet acknowledged, so a node keeps its disk reserve from it
 
 
 class Archive:
@@ -111,6 +113,8 @@ class Archive:
         """Return once the blobs are durable here and this node's copy counts toward a majority."""
         if (request.part_type_id or self.name) != self.part_type_id:
             raise UnavailableError(f"this node stores part_type_id={self.part_type_id!r}")
+        if request.is_upload and request.source_id != self._peers.member.node_id:
+            await asyncio.to_thread(check_upload_space, self.store.blobs.directory)
         await self.collector.protect_blobs(request.digests, request.head_version)
         await self.fetcher.fetch_blobs(request.digests, request.source_id)
         for entry in request.entries:  # The acknowledgement follows, and counts this copy.
@@ -129,6 +133,7 @@ class Archive:
         *,
         wait_for_all: bool,
         timeout: asyncio.Task[None] | None = None,
+        is_upload: bool = False,
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
 
@@ -137,7 +142,9 @@ class Archive:
         meanwhile refetches only what is already in the ledger.
         """
         own_id = self._peers.member.node_id
-        request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
+        request = StoreRequest(
+            digests=list(digests), source_id=own_id, head_version=head_version, is_upload=is_upload
+        )
         return await self._store_on_majority(request, wait_for_all=wait_for_all, timeout=timeout)
 
     async def replicate_entries(self, entries: Sequence[Entry]) -> None:

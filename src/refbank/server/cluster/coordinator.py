@@ -107,6 +107,7 @@ class Coordinator:
         puts: Mapping[str, bytes],
         deletes: Sequence[str] = (),
         recipients: Iterable[Member] | None = None,
+        reads: Sequence[str] = (),
     ) -> TransactionResult:
         """Run a transaction that changes the catalog, and tell `recipients` (default: all)."""
         position = self.catalog.position
@@ -116,7 +117,7 @@ class Coordinator:
             conditions=conditions,
             puts={**puts, keys.CATALOG_CHANGED: b"1"},
             deletes=deletes,
-            reads=[keys.CATALOG],
+            reads=[keys.CATALOG, *reads],
         )
         trigger_failpoint("catalog-after-commit")
         self.catalog.apply_snapshot(result.records)

@@ -59,6 +59,7 @@ from refbank.server.ledger.unmatched_retractions import (
 from refbank.server.ledger.withdrawn_approvals import create_late_withdrawals
 from refbank.server.review.held_upload_writer import HeldUploadWriter
 from refbank.server.review.screening import Screens, encode_approval
+from refbank.storage.disk_reserve import check_upload_space
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -142,12 +143,24 @@ class Ingest:
         """Write the absent keys `puts` if the head and `checked_keys` are as in `snapshot`."""
         conditions = dict.fromkeys([*puts, self._hold_key, self._rollback_key], 0)
         conditions |= {key: snapshot.get_revision(key) for key in (self._head_key, *checked_keys)}
-        result = await self._coordinator.transact(
-            conditions=conditions,
-            puts={**puts, **(overwrites or {}), keys.PENDING + self._name: b"1"},
-            deletes=deletes,
-            reads=[self._hold_key, self._rollback_key],
+        removal_prefixes = (
+            keys.format_retraction_key(self._name, ""),
+            keys.format_withdrawal_prefix(self._name),
         )
+        has_removal = any(key.startswith(removal_prefixes) for key in puts)
+        puts = {**puts, **(overwrites or {}), keys.PENDING + self._name: b"1"}
+        if has_removal:
+            puts[keys.REMOVAL_MARKERS + self._name] = b"1"
+            result = await self._coordinator.write_catalog(
+                conditions, puts, deletes, reads=[self._hold_key]
+            )
+        else:
+            result = await self._coordinator.transact(
+                conditions=conditions,
+                puts=puts,
+                deletes=deletes,
+                reads=[self._hold_key, self._rollback_key],
+            )
         refuse_after_rollback(result.records, self._name)
         if hold := result.records.get(self._hold_key):
             if hold.value == keys.RESTORE_HOLD:
@@ -206,7 +219,7 @@ class Ingest:
         trigger_failpoint("ingest-after-local-write")
         head = decode_head(snapshot.records, self._name)
         reset_keys = await self._archive.replicate_blobs(
-            [blob], head.version if head else 0, wait_for_all=False
+            [blob], head.version if head else 0, wait_for_all=False, is_upload=True
         )
         trigger_failpoint("ingest-after-replication")
         return reset_keys
@@ -338,6 +351,7 @@ class Ingest:
                     "retry later"
                 )
             if blob is None:
+                await asyncio.to_thread(check_upload_space, archive.store.directory, vectors.nbytes)
                 await self._backlog.admit_upload(
                     archive,
                     upload.station_id,

@@ -1,0 +1,44 @@
+"""The free space that keeps removals possible on a disk that is otherwise full.
+
+Uploads stop first, so that the acknowledged ones, and removals, can still be merged. Large blobs
+of any kind stop next. The rest is for the metadata store and for small files, such as the copies of
+ledger entries.
+"""
+
+from __future__ import annotations
+
+import errno
+import shutil
+from pathlib import Path
+
+from refbank.errors import UnavailableError
+
+# Each reserve is the smaller of a share of the disk and a size.
+_UPLOAD_RESERVE = 0.08, 2 * 2**30
+_BLOB_RESERVE = 0.03, 2**28  # etcd allocates its log in files of 64 MB.
+
+
+def _describe_shortage(directory: Path, byte_count: int, reserve: tuple[float, int]) -> str | None:
+    usage = shutil.disk_usage(directory)
+    reserve_bytes = min(reserve[0] * usage.total, reserve[1])
+    if byte_count + reserve_bytes <= usage.free:
+        return None
+    return (
+        f"the disk has {usage.free / 1e6:,.0f} MB free, and keeps {reserve_bytes / 1e6:,.0f} MB "
+        "for removals and metadata"
+    )
+
+
+def has_upload_space(directory: Path) -> bool:
+    return _describe_shortage(directory, 0, _UPLOAD_RESERVE) is None
+
+
+def check_upload_space(directory: Path, byte_count: int = 0) -> None:
+    """Raise UnavailableError, and not OSError: a node whose write has failed starts no merge."""
+    if shortage := _describe_shortage(directory, byte_count, _UPLOAD_RESERVE):
+        raise UnavailableError(f"a storage node has no space for uploads: {shortage}")
+
+
+def check_blob_space(directory: Path, byte_count: int) -> None:
+    if shortage := _describe_shortage(directory, byte_count, _BLOB_RESERVE):
+        raise OSError(errno.ENOSPC, f"No space left on device: {shortage}")

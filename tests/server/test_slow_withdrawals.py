@@ -118,8 +118,8 @@ async def test_a_part_of_a_withdrawal_is_signed_as_a_withdrawal_of_its_rows(node
     await publish_interrupted_version(node)
     head = await publish_version(node)
     removals = node.archive.store.history.read_removals(head.version)
-    assert {type(item) for item in removals} == {Withdrawal}
-    assert {item.withdrawn_by for item in removals} == {"a"}
+    assert {item.kind for item in removals} == {"withdrawal"}
+    assert {item.author for item in removals} == {"a"}
     row_count = sum(len(item.row_indices) for item in removals)
     assert row_count == len(list_withdrawn_ids(node, head)) < 2 * len(LARGE_ROWS)
 

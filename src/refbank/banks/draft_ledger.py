@@ -13,16 +13,19 @@ from refbank.banks.tables import RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    REMOVAL_SET_LEDGER_FORMAT_VERSION,
     SPARSE_LEDGER_FORMAT_VERSION,
     WITHDRAWING_LEDGER_FORMAT_VERSION,
     Contribution,
     LedgerChunk,
     LedgerEntry,
     Novelty,
+    Removal,
     Retraction,
     Withdrawal,
 )
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.removals import unite_removals
 from refbank.vectors import Distances, VectorIds
 
 
@@ -53,6 +56,7 @@ class DraftLedger:
         retractions: Sequence[Retraction],
         withdrawals: Sequence[Withdrawal] = (),
         min_vector_id: int = 0,
+        removals: Sequence[Removal] = (),
     ) -> None:
         if base is not None and base.version > version:
             raise ConflictError(f"version={version} is below the base's version={base.version}")
@@ -66,6 +70,7 @@ class DraftLedger:
             self.parent = store.read_manifest(digest) if digest else None
         if self.parent is not None:
             store.extend_history(self.parent)
+        self._removals = tuple(unite_removals([*self._inherited.removals, *removals]))
 
         self.vector_count = base.vector_count if base else 0
         self.first_new_id = max(base.next_vector_id if base else 0, min_vector_id)
@@ -187,8 +192,11 @@ class DraftLedger:
         format_version = WITHDRAWING_LEDGER_FORMAT_VERSION if withdrawals else LEDGER_FORMAT_VERSION
         if self.skipped_id_count:
             format_version = SPARSE_LEDGER_FORMAT_VERSION
+        if self._removals:
+            format_version = REMOVAL_SET_LEDGER_FORMAT_VERSION
         chunk = LedgerChunk(
             format_version=format_version,
+            removals=self._removals,
             withdrawals=withdrawals,
             entries=tuple(entries),
             retractions=self._inherited.retractions + self._new_retractions,

@@ -13,6 +13,7 @@ from __future__ import annotations
 import bisect
 import contextlib
 import functools
+import math
 import os
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -31,11 +32,13 @@ from refbank.protocol.ledger import (
     ContributionRecord,
     LedgerChunk,
     LedgerEntry,
+    Removal,
     Retraction,
     Withdrawal,
 )
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import StationStatus
+from refbank.protocol.removals import list_chunk_removals
 from refbank.storage.packs import DIGEST_DTYPE, Digests
 
 # Part of the file name and of every checksum: a release ignores the logs of other formats.
@@ -58,6 +61,8 @@ class _Frame(msgspec.Struct, array_like=True, gc=False):
     contributions: bytes  # a contribution table
     retracted_indices: list[int]
     withdrawals: tuple[tuple[str, int], ...] = ()  # each ID, with the index of its contribution
+    removals: tuple[Removal, ...] = ()  # as in the ledger chunk
+    resends: tuple[tuple[str, str], ...] = ()  # the contribution IDs of an original and its resend
 
 
 def compute_id_key(contribution_id: str) -> bytes:
@@ -125,7 +130,10 @@ class History:
         self._withdrawal_versions: dict[str, int] = {}  # by withdrawal ID
         self._withdrawing_versions: dict[int, list[int]] = {}  # by first vector ID
         self._removal_versions: list[int] = []  # ascending
-        self.retracted_version = 0  # the newest version that applies a retraction or a withdrawal
+        self._listing_versions: dict[str, int] = {}  # of `LedgerChunk.removals`, by removal ID
+        self._listed_removals: dict[str, list[Removal]] = {}  # the same, by target
+        self._resend_ids: dict[str, list[str]] = {}  # by the original's contribution ID
+        self.retracted_version = 0  # the newest version that records a removal
 
     # The log
 
@@ -169,6 +177,11 @@ class History:
             first_vector_id = int(table["first_vector_id"][index])
             versions = self._withdrawing_versions.get(first_vector_id, [])
             self._withdrawing_versions[first_vector_id] = sorted({*versions, item.version})
+        for removal in frame.removals:
+            self._listing_versions[removal.removal_id] = self.retracted_version = item.version
+            self._listed_removals.setdefault(removal.target, []).append(removal)
+        for original_id, resend_id in frame.resends:
+            self._resend_ids.setdefault(original_id, []).append(resend_id)
         for station_id in frame.new_stations:
             self._station_indices[station_id] = len(self._station_indices)
         digests = bytes.fromhex(item.manifest + item.ledger + item.row_changes)
@@ -220,7 +233,20 @@ class History:
             withdrawals = tuple(
                 zip((w.withdrawal_id for w in chunk.withdrawals), indices, strict=True)
             )
-            frame = _Frame(digests, new_stations, table.tobytes(), retracted_indices, withdrawals)
+            resends = tuple(
+                (original_id, entry.contribution.receipt.contribution_id)
+                for entry in chunk.entries
+                for original_id in entry.contribution.original_ids
+            )
+            frame = _Frame(
+                digests,
+                new_stations,
+                table.tobytes(),
+                retracted_indices,
+                withdrawals,
+                chunk.removals,
+                resends,
+            )
             self._write_frame(frame)
             self._apply_frame(frame)
 
@@ -235,19 +261,6 @@ class History:
         self, after_version: int = 0, max_version: int | None = None
     ) -> list[VersionDigests]:
         return _decode_versions(self._select_versions(after_version, max_version))
-
-    def list_removal_versions(self, after_version: int, max_version: int) -> list[int]:
-        """Return the versions that apply a retraction or a withdrawal, in ascending order."""
-        with self._lock:
-            versions = self._removal_versions
-            return versions[
-                bisect.bisect(versions, after_version) : bisect.bisect(versions, max_version)
-            ]
-
-    def read_removals(self, version: int) -> list[Retraction | Withdrawal]:
-        """Return what `version` applies. A part of a split retraction counts as all of it."""
-        chunk = self._read_version_chunk(version)
-        return [*chunk.retractions, *(item.get_requested_removal() for item in chunk.withdrawals)]
 
     def get_head(self) -> tuple[int, str] | None:
         return self._head
@@ -273,6 +286,47 @@ class History:
             stop = bisect.bisect_right(table["version"], version := int(batch["version"][-1]))
             yield version, np.concatenate([table["blob"][start:stop], batch["digests"].reshape(-1)])
             start = stop
+
+    # Removals
+
+    def list_removal_versions(self, after_version: int, max_version: int) -> list[int]:
+        """Return the versions that record a removal, in ascending order."""
+        with self._lock:
+            versions = self._removal_versions
+            return versions[
+                bisect.bisect(versions, after_version) : bisect.bisect(versions, max_version)
+            ]
+
+    def read_removals(self, version: int) -> list[Removal]:
+        """Return what `version` records. A part of a split retraction counts as all of it."""
+        return list_chunk_removals(self._read_version_chunk(version))
+
+    def find_listed_removals(self, targets: Iterable[str] | None = None) -> list[Removal]:
+        """Return the `LedgerChunk.removals` of all versions that have one of `targets`, or any."""
+        with self._lock:
+            listed = self._listed_removals
+            return [r for t in (listed if targets is None else targets) for r in listed.get(t, ())]
+
+    def list_resend_ids(self, original_id: str) -> list[str]:
+        with self._lock:
+            return list(self._resend_ids.get(original_id, ()))
+
+    def exclude_recorded(
+        self, removals: Sequence[Removal], max_version: float = math.inf
+    ) -> list[Removal]:
+        """Return the `removals` that no version up to `max_version` lists or applies in full."""
+        with self._lock:
+            indices = self.find_indices([removal.target for removal in removals]).tolist()
+            retracted_versions = self.get_table()["retracted_version"]
+
+        def is_recorded(removal: Removal, index: int) -> bool:
+            key = removal.removal_id
+            versions = [self._listing_versions.get(key, 0), self._withdrawal_versions.get(key, 0)]
+            if removal.kind == "retraction" and index >= 0:
+                versions.append(retracted_versions[index])
+            return any(0 < version <= max_version for version in versions)
+
+        return [r for r, index in zip(removals, indices, strict=True) if not is_recorded(r, index)]
 
     # Contributions
 

@@ -43,7 +43,7 @@ from refbank.coreset import (
 )
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
+from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawal
 from refbank.protocol.manifests import (
     MANIFEST_FORMAT_VERSION,
     Manifest,
@@ -157,6 +157,7 @@ def build_draft(
     thread_count: int,
     *,
     withdrawals: Sequence[Withdrawal] = (),
+    removals: Sequence[Removal] = (),
     recompute: bool = False,
     compaction: Compaction | None = None,
     may_compact: bool = True,
@@ -170,6 +171,7 @@ def build_draft(
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
     With `may_compact`, a draft that changes much of the bank writes new bases instead of deltas.
+    `removals` are only listed; `retractions` and `withdrawals` have all that the draft applies.
     `duplicate_radius` is the largest residual radius of the uploads that have no ledger entry.
     The new vectors, and those of all later versions, get IDs of at least `min_vector_id`.
     """
@@ -177,7 +179,7 @@ def build_draft(
     blobs = store.blobs
     try:
         ledger = DraftLedger(
-            store, base, version, contributions, retractions, withdrawals, min_vector_id
+            store, base, version, contributions, retractions, withdrawals, min_vector_id, removals
         )
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.

@@ -11,6 +11,7 @@ from refbank.banks.history import History
 from refbank.formats import decode_record
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    REMOVAL_SET_LEDGER_FORMAT_VERSION,
     SPARSE_LEDGER_FORMAT_VERSION,
     WITHDRAWING_LEDGER_FORMAT_VERSION,
     LedgerChunk,
@@ -42,6 +43,7 @@ def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
         LEDGER_FORMAT_VERSION,
         WITHDRAWING_LEDGER_FORMAT_VERSION,
         SPARSE_LEDGER_FORMAT_VERSION,
+        REMOVAL_SET_LEDGER_FORMAT_VERSION,
     )
     return decode_record(blobs.read(digest), LedgerChunk, versions, "the ledger chunk")
 

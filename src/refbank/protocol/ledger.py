@@ -1,4 +1,4 @@
-"""Ledger records: contributions and retractions. Times are Unix seconds."""
+"""Ledger records: contributions and removals. Times are Unix seconds."""
 
 from __future__ import annotations
 
@@ -11,12 +11,13 @@ from blake3 import blake3
 from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
-from refbank.protocol.origins import MAX_ORIGINS_BYTES, Approval, RowOrigin
+from refbank.protocol.origins import MAX_ORIGINS_BYTES, Approval, Index, RowOrigin
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 
 LEDGER_FORMAT_VERSION = 1
 WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
 SPARSE_LEDGER_FORMAT_VERSION = 3  # of the chunks after a gap in the vector IDs
+REMOVAL_SET_LEDGER_FORMAT_VERSION = 4  # of a chunk with `removals`
 # The `withdrawn_by` of the rows that one version removes for a split retraction. No name equals it.
 PARTIAL_RETRACTION_AUTHOR = "(retraction)"
 PARTIAL_WITHDRAWAL_PREFIX = "(withdrawal) "  # precedes the author in a split withdrawal's parts
@@ -29,6 +30,19 @@ def compute_contribution_id(part_type: str, station_id: str, digest: str) -> str
 
 def is_contribution_id(text: str) -> bool:
     return bool(re.fullmatch("[0-9a-f]{32}", text))
+
+
+def format_station_target(station_id: str) -> str:
+    """Return the `Removal.target` of the station's withdrawn batches."""
+    return f"station/{station_id}"
+
+
+def _compute_withdrawal_id(
+    contribution_id: str, approval: Approval | None, row_indices: tuple[int, ...], suffix: bytes
+) -> str:
+    batch_id = approval.batch_id if approval else None
+    content = msgspec.json.encode((contribution_id, batch_id, row_indices))
+    return blake3(content + suffix).hexdigest(16)
 
 
 class RetractionQuery(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,6 +110,7 @@ class Contribution(
     residual_radius: float
     was_orphan: bool | None = None  # None if a release before 0.5.0 has handled the entry
     resent_at: float | None = None  # if the receipt has the time of a lost acknowledgement
+    original_ids: tuple[str, ...] = ()  # of the `Origins.originals` in its blob, except its own
 
 
 class Retraction(msgspec.Struct, frozen=True, kw_only=True, tag="retraction"):
@@ -118,9 +133,8 @@ class Withdrawal(msgspec.Struct, frozen=True, kw_only=True, tag="withdrawal"):
     @property
     def withdrawal_id(self) -> str:
         """Every repetition has the same ID."""
-        batch_id = self.approval.batch_id if self.approval else None
-        content = msgspec.json.encode((self.contribution_id, batch_id, self.row_indices))
-        return blake3(content + b"/partial" if self.is_partial else content).hexdigest(16)
+        suffix = b"/partial" if self.is_partial else b""
+        return _compute_withdrawal_id(self.contribution_id, self.approval, self.row_indices, suffix)
 
     @property
     def is_partial(self) -> bool:
@@ -138,6 +152,38 @@ class Withdrawal(msgspec.Struct, frozen=True, kw_only=True, tag="withdrawal"):
             )
         author = self.withdrawn_by.removeprefix(PARTIAL_WITHDRAWAL_PREFIX)
         return msgspec.structs.replace(self, withdrawn_by=author)
+
+
+class Removal(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="removal"):
+    """One element of a part type's removal set. Its target need not exist.
+
+    A retraction or a rejection names a contribution. A withdrawal names `row_indices` of one, or
+    else the batch `approval` in all uploads of `station_id`.
+    """
+
+    kind: Literal["retraction", "withdrawal", "rejection"]
+    contribution_id: str | None = None
+    row_indices: tuple[Index, ...] = ()
+    station_id: str | None = None
+    approval: Approval | None = None
+    author: str
+    reason: str
+    created_at: float
+
+    @property
+    def target(self) -> str:
+        """The key by which an upload finds this removal."""
+        return self.contribution_id or format_station_target(self.station_id or "")
+
+    @property
+    def removal_id(self) -> str:
+        """Every repetition has the same ID, whatever its author, reason and time."""
+        if self.kind == "withdrawal" and self.contribution_id is not None:
+            return _compute_withdrawal_id(
+                self.contribution_id, self.approval, self.row_indices, b""
+            )
+        batch = self.approval.identity if self.approval else None
+        return blake3(msgspec.json.encode((self.kind, self.target, batch))).hexdigest(16)
 
 
 class UnmatchedRetraction(msgspec.Struct, frozen=True, kw_only=True):
@@ -178,6 +224,9 @@ class LedgerChunk(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     entries: tuple[LedgerEntry, ...]
     retractions: tuple[Retraction, ...]
     withdrawals: tuple[Withdrawal, ...] = ()
+    # The new removals besides those two lists: rejections, withdrawn batches, and any whose
+    # contribution the ledger lacks. They also apply to the contributions of all later versions.
+    removals: tuple[Removal, ...] = ()
 
 
 class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -209,8 +258,7 @@ class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):
     ) -> ContributionRecord:
         """Return the record with entries of the tail, which it may already have."""
         known_ids = {item.withdrawal_id for item in self.withdrawals}
-        # A recovery returns the parts of a lost version's split removals to the tail.
-        new = [w for w in withdrawals if not w.is_partial and w.withdrawal_id not in known_ids]
+        new = [item for item in withdrawals if item.withdrawal_id not in known_ids]
         return msgspec.structs.replace(
             self,
             retraction=self.retraction or retraction,

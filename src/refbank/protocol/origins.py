@@ -14,6 +14,7 @@ from refbank.protocol.limits import MAX_SEQUENCE
 
 MAX_ORIGINS_BYTES = 16 * 2**20
 MAX_PART_ID_LENGTH = 256
+MAX_ORIGINAL_COUNT = 16
 
 Index = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 
@@ -61,9 +62,23 @@ class RowOrigin(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     batch_digest: str | None = None
 
 
-class Origins(msgspec.Struct, frozen=True, kw_only=True):
+class Original(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """A lost upload of the same station, all or some of whose rows an upload sends again.
+
+    The resend inherits its removals, and with `receipt_signature` its time of acknowledgement.
+    """
+
+    digest: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    row_indices: tuple[Index | None, ...] = ()  # in the original, of each resent row if known
+    receipt_signature: Annotated[str, Meta(max_length=256)] | None = None
+    # Counts only if `receipt_signature` lacks the time, as those of release 0.4.0 do.
+    acknowledged_at: Annotated[float, Meta(ge=0)] | None = None
+
+
+class Origins(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     approvals: tuple[ApprovalRows, ...]
     sent_at: float  # by the clock of each `approved_at`
+    originals: Annotated[tuple[Original, ...], Meta(max_length=MAX_ORIGINAL_COUNT)] = ()
 
     def find_row(self, row_index: int) -> RowOrigin | None:
         for item in self.approvals:
@@ -101,5 +116,9 @@ def decode_origins(encoded: bytes | memoryview, row_count: int) -> Origins:
         raise InvalidInputError(
             f"origins must have distinct row_indices below row_count={row_count}, and one patch "
             "index for each"
+        )
+    if any(len(item.row_indices) not in (0, row_count) for item in origins.originals):
+        raise InvalidInputError(
+            f"each of origins.originals must have no row_indices, or row_count={row_count}"
         )
     return origins

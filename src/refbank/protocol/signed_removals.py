@@ -1,4 +1,4 @@
-"""Published retractions and withdrawals, signed by the cluster. No I/O.
+"""The removals that versions record, signed by the cluster. No I/O.
 
 Any holder can present them to a cluster that has lost them, and none can forge them.
 """
@@ -12,22 +12,21 @@ import msgspec
 from msgspec import Meta
 
 from refbank.protocol.identity import ClusterIdentity
-from refbank.protocol.ledger import Retraction, Withdrawal
 from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.removals import StoredRemoval
 from refbank.protocol.signatures import SigningKey, verify_signature
 
-Removal = Retraction | Withdrawal
 _NonNegative = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 
 
 class RemovalStatement(msgspec.Struct, frozen=True, kw_only=True):
-    """`version` or one of its ancestors has applied each of `removals`."""
+    """`version` or one of its ancestors has recorded each of `removals`."""
 
     cluster: ClusterIdentity
     part_type_id: str
     version: int
     digest: str  # of that version's manifest
-    removals: tuple[Removal, ...]
+    removals: tuple[StoredRemoval, ...]
 
 
 class SignedRemovals(msgspec.Struct, frozen=True, kw_only=True):

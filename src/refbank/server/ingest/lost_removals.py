@@ -12,9 +12,9 @@ from refbank.banks.history import History
 from refbank.errors import InvalidInputError
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.ledger import ContributionRecord, Retraction, Withdrawal
+from refbank.protocol.removals import convert_to_stored
 from refbank.protocol.signatures import SigningKey
 from refbank.protocol.signed_removals import (
-    Removal,
     RemovalCheck,
     RemovalPage,
     RemovalQuery,
@@ -29,6 +29,7 @@ from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
 from refbank.server.ledger.tail import Tail
 
+Removal = Retraction | Withdrawal
 PAGE_BYTES = 16 * 2**10  # A page ends with the removal that exceeds it.
 _PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
 _ITEM_ROW_COUNT = 2048  # A larger withdrawal is split.
@@ -38,10 +39,10 @@ logger = logging.getLogger(__name__)
 
 def _list_removals(history: History, version: int) -> list[Removal]:
     removals: list[Removal] = []
-    for item in history.read_removals(version):
+    for item in map(convert_to_stored, history.read_removals(version)):
         if isinstance(item, Retraction):
             removals.append(item)
-        else:
+        elif isinstance(item, Withdrawal):
             removals += (
                 msgspec.structs.replace(item, row_indices=item.row_indices[i : i + _ITEM_ROW_COUNT])
                 for i in range(0, len(item.row_indices), _ITEM_ROW_COUNT)
@@ -127,7 +128,8 @@ async def repeat_removals(
     await archive.read_head()
     if archive.store.history.get_manifest_digest(statement.version) == statement.digest:
         return RemovalCheck(outcome="present")
-    missing, records = await _find_missing_removals(archive, ingest, statement.removals)
+    removals = [x for x in statement.removals if isinstance(x, Retraction | Withdrawal)]
+    missing, records = await _find_missing_removals(archive, ingest, removals)
     if missing:
         logger.warning("repeating %d lost removals of part_type=%r", len(missing), archive.name)
         retractions = [  # With its original time, an entry would be overdue at once.
@@ -141,7 +143,7 @@ async def repeat_removals(
                 await Withdrawals(archive, ingest).repeat_withdrawal(item)
             except InvalidInputError as error:  # A permanent refusal must not block the others.
                 logger.error("an administrator must repeat a lost withdrawal: %s", error)
-        _, records = await _find_missing_removals(archive, ingest, statement.removals)
+        _, records = await _find_missing_removals(archive, ingest, removals)
     versions = [r.get_event_version("retracted") for r in records if r.retraction or r.withdrawals]
     if None in versions:
         return RemovalCheck(outcome="pending")

@@ -15,7 +15,7 @@ import msgspec
 from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
-from refbank.protocol import ledger, messages, reviews, withdrawals
+from refbank.protocol import ledger, messages, reviews, uploads, withdrawals
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
@@ -129,10 +129,18 @@ OPERATIONS = {
     "get_route": Operation("List the nodes that have the shards loaded.", messages.Route),
     "submit_contribution": Operation(
         "Store a summary durably. A resend returns the original receipt. An upload that is held "
-        "for review or rejected gets 429 with the field review.",
+        "for review or rejected gets 429 with the field review. With upload_id and holder_url, "
+        "the body is empty, and staged pieces replace it.",
         ledger.Receipt,
         VECTORS,
         ledger.ContributionQuery,
+    ),
+    "stage_piece": Operation(
+        "Stage a piece of a contribution's body. upload_id is the body's BLAKE3 digest and size, "
+        "joined by a hyphen. Continue at the answer's received_bytes, with its holder_url.",
+        uploads.UploadState,
+        Content("The bytes from offset on. Without any, the request reads the upload's state."),
+        uploads.PieceQuery,
     ),
     "get_contribution": Operation(
         "Read a contribution's record, optionally waiting for its version. An upload that is "
@@ -420,6 +428,7 @@ ERROR_TYPES = (
     errors.AuthenticationError,
     errors.NotFoundError,
     errors.ConflictError,
+    uploads.IncompleteUploadError,
     errors.OverloadedError,
     errors.UnavailableError,
 )
@@ -479,6 +488,7 @@ class DocumentBuilder:
         success = {"description": "Success.", "content": self.create_content(operation.response)}
         parameters = self.create_parameters(endpoint.path, operation.query)
         if name == "submit_contribution":
+            parameters += self.create_parameters("", uploads.UploadQuery)
             parameters += [BATCH_IDS_PARAMETER, WAS_HELD_PARAMETER]
         if name == "score_bank":
             parameters += SCHEDULING_HEADERS

@@ -1,9 +1,11 @@
+"""Whole bodies, which nodes of release 0.5.0 need."""
+
 import asyncio
 from types import SimpleNamespace
 
 import pytest
 
-from refbank import Station, errors
+from refbank import errors
 from refbank.protocol.connection import Connection
 from refbank.protocol.transport import _ChunkPayload
 
@@ -40,21 +42,3 @@ def test_an_upload_times_out_only_once_it_stops_advancing(
     result, seconds = run_in_virtual_time(measure_upload())
     assert round(seconds) == expected_seconds
     assert isinstance(result, bytes if expected_seconds == 64 else errors.UnavailableError)
-
-
-def test_a_station_reports_the_progress_of_its_upload(
-    admin_client, empty_part_type, create_rows, tmp_path, monkeypatch
-):
-    callbacks, initialize_payload = [], _ChunkPayload.__init__
-
-    def record_callback(payload, chunks, pacer, on_progress=None):
-        callbacks.append(on_progress)
-        initialize_payload(payload, chunks, pacer, on_progress)
-
-    monkeypatch.setattr(_ChunkPayload, "__init__", record_callback)
-    with Station(
-        admin_client, empty_part_type, station_id="s1", state_directory=tmp_path
-    ) as station:
-        station.add_approved_patches(create_rows(2000, 0))
-        assert [receipt.row_count for receipt in station.sync_contributions()] == [2000]
-    assert any(callbacks)

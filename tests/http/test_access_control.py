@@ -21,6 +21,7 @@ STATION_CHANGES = {
     f"{PART_TYPE}/{name}"
     for name in (
         "contributions",
+        "upload-pieces",
         "scores",
         "head-checks",
         "removal-checks",

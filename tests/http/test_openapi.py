@@ -12,6 +12,7 @@ import openapi_spec_validator
 import pytest
 
 from refbank import errors
+from refbank.protocol.uploads import compute_upload_id
 from refbank.storage.packs import encode_pack_header
 from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.waiting import wait_until
@@ -103,6 +104,7 @@ def test_every_operation_answers_as_described(
         while not call("get_contribution", **contribution, wait_until="published")["version"]:
             pass
     call("submit_contribution", body, **door, station_id="s1", sequence=1, expected_status=409)
+    call("stage_piece", body[:100], **door, upload_id=compute_upload_id([body]), offset=0)
     call("check_admission", **door, row_count=10)
     call("list_pending_contributions", **door)
     call("get_pending_removals", **door)

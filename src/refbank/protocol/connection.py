@@ -27,6 +27,7 @@ from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
 from refbank.protocol.node_health import SILENCE_TIMEOUT_SECONDS, NodeHealth
+from refbank.protocol.resumable_uploads import ResumableUpload
 from refbank.protocol.transport import Transport, format_bearer_header
 
 T = TypeVar("T")
@@ -35,7 +36,7 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 _ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\s,;:?#]*)?")
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
 _STALL_SECONDS = 5.0  # without a byte of a response that has begun
-_MAX_FULL_DOWNLOAD_ATTEMPT_COUNT = 3  # Later attempts must overtake the previous ones.
+_MAX_RESTART_COUNT = 3  # Later transfers must overtake the previous ones.
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
 
@@ -82,6 +83,7 @@ class Connection:
             ) from error
         self.health = NodeHealth(self.transport)
         self._group_urls: dict[str, list[str]] = {}
+        self._holder_urls: dict[str, str] = {}  # of unfinished uploads, by upload ID
         self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
 
     def _create_authorization(self, url: str) -> dict[str, str]:
@@ -106,6 +108,7 @@ class Connection:
         preferred_urls: Collection[str] = (),
         first_url: str | None = None,
         is_live_part: bool = False,
+        probe_delay_seconds: float = 0.0,
         **options: Any,
     ) -> tuple[Mapping[str, str], bytes]:
         """Return the first answer's headers and body.
@@ -121,7 +124,7 @@ class Connection:
         def list_urls() -> list[str]:
             is_reachable = not all(map(self.health.is_down, preferred))
             urls = self.health.sort_urls(preferred if is_reachable else endpoints, "http")
-            return sorted(urls, key=lambda url: url != first_url)
+            return sorted(urls, key=lambda url: url != first_url or self.health.is_down(url))
 
         async def wait_until_stalled(url: str) -> None:
             """One connection can stall while its node answers probes on another."""
@@ -164,6 +167,7 @@ class Connection:
             list_urls,
             send_request,
             silence_timeout_seconds=silence_seconds,
+            probe_delay_seconds=probe_delay_seconds,
             wait_until_stalled=wait_until_stalled,
         )
 
@@ -178,24 +182,29 @@ class Connection:
         timeout_seconds: float,
         admission_request: tuple[str, Mapping[str, int]] | None = None,
         restart_timeout_on_progress: bool = False,
+        pieces_path: str | None = None,
         **options: Any,
     ) -> bytes:
         """Retry until the timeout, and return the answer's body.
 
         After a refusal for overload, the request is sent again only once a GET of the path and
         query in `admission_request` succeeds. Resending large bodies would add to the overload.
-        With `restart_timeout_on_progress`, the timeout restarts whenever an attempt has sent more
-        of `chunks` than any before, or without `chunks`, has received more of the response. The
-        first _MAX_FULL_DOWNLOAD_ATTEMPT_COUNT attempts of a download each count from zero.
+        With `pieces_path`, a large or slow body of `chunks` is staged there first.
+        With `restart_timeout_on_progress`, the timeout restarts whenever more of `chunks`, or
+        without `chunks` of the response, has been transferred than ever before. The first
+        _MAX_RESTART_COUNT transfers that begin again each count from zero.
         """
         was_overloaded, timeout, max_sent_bytes = False, asyncio.timeout(timeout_seconds), 0.0
-        download_count = 0
+        restart_count, request_once = 0, self.request_once
+        if pieces_path is not None:
+            upload = ResumableUpload(request_once, pieces_path, self._holder_urls, timeout_seconds)
+            request_once = upload.send_once  # type: ignore[assignment]
 
         def restart_timeout(sent_bytes: int) -> None:
-            nonlocal max_sent_bytes, download_count
-            if sent_bytes == 0 and math.isfinite(max_sent_bytes):  # A response begins.
-                download_count += 1
-                if download_count <= _MAX_FULL_DOWNLOAD_ATTEMPT_COUNT:
+            nonlocal max_sent_bytes, restart_count
+            if sent_bytes == 0 and math.isfinite(max_sent_bytes):  # A transfer begins.
+                restart_count += 1
+                if restart_count <= _MAX_RESTART_COUNT:
                     max_sent_bytes = 0
             if sent_bytes > max_sent_bytes and not timeout.expired():
                 max_sent_bytes = sent_bytes
@@ -211,7 +220,7 @@ class Connection:
                 urls = options.get("preferred_urls", ())
                 await self.request_once("GET", admission_path, preferred_urls=urls, query=query)
             try:
-                return (await self.request_once(method, path, **options))[1]
+                return (await request_once(method, path, **options))[1]
             except OverloadedError:
                 was_overloaded = True
                 raise

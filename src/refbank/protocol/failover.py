@@ -56,12 +56,14 @@ async def race_nodes(
     *,
     hedge_seconds: float = math.inf,
     silence_timeout_seconds: float = SILENCE_TIMEOUT_SECONDS,
+    probe_delay_seconds: float = 0.0,
     wait_until_stalled: Callable[[str], Coroutine[Any, Any, None]] | None = None,
 ) -> T:
     """Return the first answer of `attempt`, which must be idempotent, from any node.
 
     The next node of `list_urls()` is tried when an attempt is unavailable or its node is silent.
     A node also counts as silent once `wait_until_stalled` returns for its URL.
+    An attempt's node is not probed during the first `probe_delay_seconds`.
     After `hedge_seconds`, two responsive nodes work at once. Raises once every node has failed.
     """
 
@@ -106,7 +108,7 @@ async def race_nodes(
                         if not health.is_connected(untried[0], channel):
                             hedge_at += SILENCE_TIMEOUT_SECONDS
                     running[untried[0]] = asyncio.create_task(track_attempt(untried[0]))
-                    watch_at = min(watch_at, now + PROBE_INTERVAL_SECONDS)
+                    watch_at = min(watch_at, now + PROBE_INTERVAL_SECONDS + probe_delay_seconds)
                 elif running.keys().isdisjoint(urls):
                     errors = [*failures.values()] or [NodeUnreachableError("no node answered")]
                     raise select_error(errors)

@@ -36,7 +36,8 @@ from refbank.protocol.stream_pool import (
     StreamPool,
 )
 from refbank.protocol.upload_pacing import UploadPacer
-from refbank.system.sockets import set_optional_option
+from refbank.protocol.uploads import IncompleteUploadError
+from refbank.system.sockets import discard_unsent_bytes, set_optional_option
 
 T = TypeVar("T")
 Chunks = Sequence[bytes | memoryview]
@@ -59,6 +60,7 @@ _ERROR_TYPES = {
         errors.AuthenticationError,
         errors.ConflictError,
         errors.OverloadedError,
+        IncompleteUploadError,
     )
 }
 _REVIEW_ERROR_TYPES = {
@@ -158,9 +160,19 @@ class _ChunkPayload(aiohttp.Payload):
         super().__init__(chunks, content_type="application/octet-stream")
         self._size, self._pacer = sum(map(len, chunks)), pacer
         self._on_progress = on_progress
+        self._transport: asyncio.Transport | None = None
+        self._socket: object = None
+
+    def abort_connection(self) -> None:
+        """A graceful close would keep sending the abandoned body over a slow link."""
+        if self._transport is not None:
+            if self._socket is not None:
+                discard_unsent_bytes(self._socket)
+            self._transport.abort()
 
     async def write(self, writer: AbstractStreamWriter) -> None:
-        transport = cast(StreamWriter, writer).transport
+        self._transport = transport = cast(StreamWriter, writer).transport
+        self._socket = transport and transport.get_extra_info("socket")
         chunks = (
             _track_progress(self._value, self._on_progress) if self._on_progress else self._value
         )
@@ -171,9 +183,7 @@ class _ChunkPayload(aiohttp.Payload):
             for chunk in chunks:
                 await writer.write(chunk)
         except asyncio.CancelledError:
-            # A graceful close would keep sending the abandoned body to a slow node.
-            if transport is not None:
-                transport.abort()
+            self.abort_connection()
             raise
 
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
@@ -368,10 +378,10 @@ class Transport:
         timeout = aiohttp.ClientTimeout(
             total=None, connect=OPEN_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )
-        with _translate_connection_errors(url):
-            async with (
-                asyncio.timeout(timeout_seconds),
-                self._get_session().request(
+
+        async def send_request() -> aiohttp.ClientResponse:
+            try:
+                return await self._get_session().request(
                     method,
                     url + path,
                     params={k: v for k, v in (query or {}).items() if v is not None},
@@ -380,8 +390,14 @@ class Transport:
                     timeout=timeout,
                     allow_redirects=False,
                     trace_request_ctx={"url": url},
-                ) as response,
-            ):
+                )
+            except asyncio.CancelledError:
+                if body is not None:
+                    body.abort_connection()
+                raise
+
+        with _translate_connection_errors(url):
+            async with asyncio.timeout(timeout_seconds), await send_request() as response:
                 await self._check_response(
                     url, response, is_forwarded="Authorization" in (headers or {})
                 )

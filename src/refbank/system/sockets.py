@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import struct
 import sys
 from typing import Any
 
@@ -16,6 +17,13 @@ def set_optional_option(connection: Any, name: str, value: int) -> None:
         level = socket.SOL_SOCKET if name.startswith("SO_") else socket.IPPROTO_TCP
         with contextlib.suppress(OSError, ValueError):  # uvloop's closed socket raises ValueError.
             connection.setsockopt(level, option, value)
+
+
+def discard_unsent_bytes(connection: Any) -> None:
+    """Make the close of `connection`, which may be closed, reset it instead of sending the rest."""
+    linger = struct.pack("HH" if sys.platform == "win32" else "ii", 1, 0)
+    with contextlib.suppress(OSError, ValueError):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
 def create_listener(host: str, port: int) -> socket.socket:

@@ -104,7 +104,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         skip_review: bool = False,
         receipt_signature: str | None = None,
         was_held: bool = False,
-        restart_timeout_on_progress: bool = False,
+        restart_timeout_on_progress: bool = True,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
     ) -> Receipt:
         """Store a summary durably. A resend returns the original receipt.
@@ -119,7 +119,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         signature of an earlier receipt for the same vectors. With `was_held`, an upload whose
         review the cluster has lost is held again.
         With `part_type_id`, a later part type of the same name raises NotFoundError.
-        With `restart_timeout_on_progress`, a slow upload times out only once it stops advancing.
+        A slow upload times out only once it stops advancing, unless `restart_timeout_on_progress`
+        is False. This client's next call with the same arguments resumes it.
         """
         query = create_message(
             ContributionQuery,
@@ -155,6 +156,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 chunks=[*encode_array(rows.reshape(values.shape)), *filter(None, [trailer])],
                 admission_request=(format_path(part_type, "admission"), {"row_count": len(rows)}),
                 restart_timeout_on_progress=restart_timeout_on_progress,
+                pieces_path=format_path(part_type, "upload-pieces"),
             )
 
         async def send_upload(sent_id: str) -> Receipt:

@@ -22,6 +22,7 @@ from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import NO_QUORUM_HEADER, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
+from refbank.protocol.uploads import IncompleteUploadError
 from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
 from refbank.server.api.body_memory import MemoryBudget, Reservation
@@ -53,6 +54,7 @@ from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.signed_removals import SignedRemovalApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.status_page import adapt_refusal
+from refbank.server.api.uploads import PIECES_PATH
 from refbank.server.api.versions import VersionApi
 from refbank.server.api.withdrawals import WithdrawalApi
 from refbank.server.identity.poller import IDENTITY_PATH
@@ -107,9 +109,13 @@ async def _list_members_in_scope(
         return [node.peers.member] if is_local else node.catalog.list_voters()
     part_type = await node.coordinator.find_part_type(request.match_info["part_type"])
     group = node.catalog.list_group(part_type.group)
-    if not node.disk.can_write and FORWARDED_HEADER not in request.headers:
-        return node.peers.list_writable(group) or group
-    return group
+    if FORWARDED_HEADER in request.headers:
+        return group
+    if endpoint.path == PIECES_PATH:
+        holders = [m for m in group if m.url == request.query.get("holder_url")]
+        if holders := node.peers.list_writable(holders):
+            return holders
+    return group if node.disk.can_write else node.peers.list_writable(group) or group
 
 
 def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
@@ -154,6 +160,9 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
         except ReviewError as error:  # The node has refused nothing, so its status is not counted.
             record_request(endpoint.path, error.code, time.perf_counter() - started_at)
             return create_review_response(error, is_upload=endpoint.method == "POST")
+        except IncompleteUploadError as error:  # It starts each resumable upload.
+            record_request(endpoint.path, error.code, time.perf_counter() - started_at)
+            return create_error_response(error)
         except AuthenticationError as error:
             response = adapt_refusal(request, create_error_response(error), error)
         except RefbankError as error:

@@ -33,10 +33,11 @@ from refbank.protocol.limits import (
     validate_name,
 )
 from refbank.protocol.messages import BulkRetractionRequest, RetractionRequest
-from refbank.protocol.npy import MAX_HEADER_BYTES, decode_array
+from refbank.protocol.npy import decode_array
 from refbank.protocol.origins import decode_origins
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER, parse_batch_ids
+from refbank.protocol.uploads import UploadQuery
 from refbank.scoring.scorer import check_extractor
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
@@ -45,7 +46,6 @@ from refbank.server.api.requests import (
     convert_received_rows,
     create_json_response,
     parse_parameters,
-    read_body,
     read_message,
 )
 from refbank.server.api.review_responses import ResendDelays
@@ -57,14 +57,13 @@ from refbank.server.api.routes import (
     READERS,
     Endpoint,
 )
+from refbank.server.api.uploads import MAX_UPLOAD_BYTES, UploadApi
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version
 from refbank.server.ingest.bulk_retractions import retract_contributions
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.node import Node
-
-_MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
 
 
 class WaitQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -79,7 +78,7 @@ class AdmissionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class ContributionApi:
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._resend_delays = ResendDelays()
+        self._resend_delays, self._uploads = ResendDelays(), UploadApi(node)
 
     def list_endpoints(self) -> list[Endpoint]:
         collection = PART_TYPE + "/contributions"
@@ -87,8 +86,14 @@ class ContributionApi:
         unmatched = PART_TYPE + "/unmatched-retractions"
         return [
             Endpoint(
-                "POST", collection, self.submit_contribution, CONTRIBUTORS, "group", _MAX_BODY_BYTES
+                "POST",
+                collection,
+                self.submit_contribution,
+                CONTRIBUTORS,
+                "group",
+                MAX_UPLOAD_BYTES,
             ),
+            *self._uploads.list_endpoints(),
             Endpoint("GET", PART_TYPE + "/admission", self.check_admission, CONTRIBUTORS, "group"),
             Endpoint(
                 "GET", PART_TYPE + "/merge-progress", self.get_merge_progress, EVERYONE, "group"
@@ -111,7 +116,10 @@ class ContributionApi:
         return archive, self._node.create_ingest(archive)
 
     async def submit_contribution(self, request: web.Request) -> web.Response:
-        query = parse_parameters(request.query, ContributionQuery)
+        parameters = {
+            k: v for k, v in request.query.items() if k not in UploadQuery.__struct_fields__
+        }
+        query = parse_parameters(parameters, ContributionQuery)
         validate_name(query.station_id, "station_id")
         batch_ids = parse_batch_ids(request.headers.get(BATCH_IDS_HEADER, ""))
         credential = request[CREDENTIAL_KEY]
@@ -127,10 +135,21 @@ class ContributionApi:
         if (await coordinator.find_part_type_by_id(name, query.part_type_id)).is_retired:
             await coordinator.refresh_catalog()  # It may have been reactivated.
             check_not_retired(await coordinator.find_part_type_by_id(name, query.part_type_id))
-        archive, ingest = await self._open_ledger(request)
+        archive = await self._node.archives.open_archive(name)
         check_part_type_id(archive.part_type, query.part_type_id)
         check_extractor(archive.part_type, query.extractor_id)
-        body = await read_body(request, _MAX_BODY_BYTES)
+        async with self._uploads.open_body(request) as body:
+            return await self._ingest_body(request, query, batch_ids, archive, body)
+
+    async def _ingest_body(
+        self,
+        request: web.Request,
+        query: ContributionQuery,
+        batch_ids: tuple[int, ...],
+        archive: Archive,
+        body: memoryview,
+    ) -> web.Response:
+        credential, ingest = request[CREDENTIAL_KEY], self._node.create_ingest(archive)
         array_bytes = max(len(body) - (query.origins_bytes or 0), 0)
         vectors = await convert_received_rows(
             decode_array(body[:array_bytes]),

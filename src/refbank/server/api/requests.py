@@ -44,6 +44,12 @@ async def defer_continue(_: web.Request) -> None:
     """`read_body` answers "Expect: 100-continue", once the request has passed its checks."""
 
 
+def send_continue(request: web.Request) -> None:
+    expects_continue = request.headers.get("Expect", "").lower() == "100-continue"
+    if expects_continue and request.version >= (1, 1) and request.transport:
+        request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+
 async def read_body(request: web.Request, max_bytes: int) -> memoryview:
     """Copy the body once, into an aligned buffer. An oversized one is refused unread.
 
@@ -54,9 +60,7 @@ async def read_body(request: web.Request, max_bytes: int) -> memoryview:
         return buffer
     if (reservation := request.get(RESERVATION_KEY)) is not None:
         await reservation.reserve_bytes(estimate_slack_bytes(len(buffer)))
-    expects_continue = request.headers.get("Expect", "").lower() == "100-continue"
-    if expects_continue and request.version >= (1, 1) and request.transport:
-        request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+    send_continue(request)
     with contextlib.closing(Deadline()) as deadline, deadline:
         deadline.record_bytes(0)
         async for chunk, _ in request.content.iter_chunks():

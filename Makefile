@@ -5,18 +5,39 @@ PYTEST_ARGUMENTS ?=
 FEATURES_DIRECTORY ?=
 
 BIN := .venv/bin
-# A cluster test runs several processes, so each worker gets two cores.
-CORE_COUNT := $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
-WORKER_COUNT ?= $(shell count=$$(($(CORE_COUNT) / 2)); echo $$((count < 2 ? 2 : count > 8 ? 8 : count)))
+# One for each core, within the memory; see tests/plugins/scheduling.py.
+WORKER_COUNT ?= auto
+PYTEST := $(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadgroup --no-loadscope-reorder
+# The tests start thousands of Python processes, which would each compile the source.
+unexport PYTHONDONTWRITEBYTECODE
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test test-quick test-tutorial test-conda test-alerts test-arm benchmark lint install etcd chromium fault-tools clean
+.PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm benchmark lint
+.PHONY: install etcd chromium fault-tools kernels bytecode previous-release clean
 
 demo: install
 	$(BIN)/refbank demo
 
-test: lint etcd chromium fault-tools
-	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadscope $(PYTEST_ARGUMENTS)
+test:
+	@$(MAKE) --no-print-directory --jobs lint pytest
+
+pytest: etcd chromium fault-tools kernels bytecode previous-release
+	$(PYTEST) $(PYTEST_ARGUMENTS)
+
+COMPILE_KERNELS := $(BIN)/python -P -c \
+  'from refbank.deployment.processes import warm_kernel_cache; warm_kernel_cache()'
+
+kernels: .venv/installed-test
+	$(COMPILE_KERNELS)
+
+# A collection stores the tests' bytecode, with pytest's rewritten assertions.
+bytecode: .venv/installed-test
+	$(BIN)/python -m compileall -q src
+	-@$(BIN)/pytest --collect-only >/dev/null
+
+# Without the git history, the test of an upgrade says so.
+previous-release: .venv/installed-test
+	-source=$$(scripts/provide-previous-release .tools) && PYTHONPATH=$$source $(COMPILE_KERNELS)
 
 # The tests that start no node, without the slow numerical ones.
 QUICK_TESTS := tests/test_*.py \
@@ -25,7 +46,7 @@ QUICK_TESTS := tests/test_*.py \
   coreset/test_repair server/test_peers server/test_screening_rule)
 
 test-quick: .venv/installed-test
-	$(BIN)/pytest --numprocesses=$(WORKER_COUNT) --no-cluster $(QUICK_TESTS) $(PYTEST_ARGUMENTS)
+	$(PYTEST) --no-cluster $(QUICK_TESTS) $(PYTEST_ARGUMENTS)
 
 # docs/tutorial.md with its real backbone. torch takes about 5 GB, so it has its own environment.
 TUTORIAL_DIRECTORY ?= .tools/tutorial

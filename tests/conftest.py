@@ -14,6 +14,8 @@ from hypothesis import HealthCheck, settings
 from refbank.concurrency import run_coroutine
 from refbank.protocol.ledger import Receipt
 
+pytest_plugins = ["scheduling"]
+
 # No test may depend on the machine's speed.
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.register_profile("thorough", settings.get_profile("untimed"), max_examples=20_000)

@@ -1,4 +1,4 @@
-"""The short fault set. Each class is one run, so that pytest-xdist can run them in parallel."""
+"""The short fault set. Each class is one run."""
 
 import os
 import shutil
@@ -13,7 +13,7 @@ from refbank.testing.faults.runner import run_faults
 from refbank.testing.faults.sandbox import can_mount_disks, get_sandbox_prefix
 from refbank.testing.faults.testbed import RunOptions
 
-pytestmark = pytest.mark.timeout(1800)
+pytestmark = [pytest.mark.timeout(1800), pytest.mark.under_load]
 
 
 def assert_promises_hold(tmp_path, options, fault_names):

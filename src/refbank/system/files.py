@@ -88,6 +88,21 @@ def create_directory(directory: Path) -> None:
         sync_directory(directory.parent)
 
 
+def list_directory(directory: Path) -> list[Path]:
+    """Return the entries, without a mount point's `lost+found`; none if `directory` is absent."""
+    paths = directory.iterdir() if directory.exists() else ()
+    return [path for path in paths if path.name != "lost+found"]
+
+
+def clear_directory(directory: Path) -> None:
+    """Delete only the contents, since `directory` may be a mount point or a symbolic link."""
+    for path in list_directory(directory):
+        if path.is_dir() and not path.is_symlink():
+            shutil.rmtree(path)
+        else:
+            path.unlink()
+
+
 def _acquire_lock(
     stack: contextlib.ExitStack, directory: Path, uses_file: bool, is_shared: bool = False
 ) -> bool:

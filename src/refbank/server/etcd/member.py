@@ -5,10 +5,8 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import shutil
 import time
 from collections.abc import Callable
-from pathlib import Path
 from typing import NoReturn
 from urllib.parse import urlsplit
 
@@ -54,6 +52,7 @@ from refbank.server.rejoin.progress import StaleDiskError, find_staleness
 from refbank.server.rejoin.state import EtcdOrigin, StateFile, WalChecksum
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_store import encode_transaction
+from refbank.system.files import clear_directory
 
 VERIFICATION_INTERVAL_SECONDS = 30.0
 # How long the member may fail while the others have a quorum, before it is restarted.
@@ -82,18 +81,6 @@ async def clear_space_alarms(etcd: EtcdProcess) -> None:
     await etcd.post_request("maintenance/defragment", {}, _DEFRAGMENT_TIMEOUT_SECONDS)
     for alarm in alarms:
         await etcd.post_request("maintenance/alarm", {**alarm, "action": "DEACTIVATE"})
-
-
-def _delete_etcd_data(directory: Path) -> None:
-    """Delete `directory`, or only its contents if it is a symbolic link or a mount point."""
-    if not (directory.is_symlink() or directory.is_mount()):
-        shutil.rmtree(directory)
-        return
-    for path in directory.iterdir():
-        if not path.is_dir():
-            path.unlink()
-        elif path.name != "lost+found":
-            shutil.rmtree(path)
 
 
 class EtcdMember:
@@ -155,8 +142,7 @@ class EtcdMember:
         await self._remove_own_member(members)
         trigger_failpoint("rejoin-after-removal")
         # Until here, the old directory may be the best copy left for disaster recovery.
-        if self.directory.exists():
-            await asyncio.to_thread(_delete_etcd_data, self.directory)
+        await asyncio.to_thread(clear_directory, self.directory)
         members = await self._cluster.add_learner(self._peer_url)
         trigger_failpoint("rejoin-after-learner")
         return self._create_learner_origin(members)

@@ -16,6 +16,7 @@ from refbank.errors import (
     ForeignClusterError,
     UnavailableError,
 )
+from refbank.failpoints import trigger_failpoint
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_identity
 from refbank.server.config import NodeConfig
@@ -34,12 +35,18 @@ from refbank.storage.etcd_store import EtcdStore
 from refbank.storage.metadata import MetadataStore, Record, TransactionResult
 from refbank.storage.sqlite_guard import OutdatedFileError
 from refbank.storage.sqlite_store import SqliteStore, create_database
-from refbank.system.files import sync_directory, write_file_atomically
+from refbank.system.files import (
+    clear_directory,
+    create_directory,
+    replace_file,
+    write_file_atomically,
+)
 
 STORE_SNAPSHOT_PATH = "/internal/store-snapshot"
 RECOVERED_KEYS = (keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS, keys.FIRST_VERSION)
 _EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
 ETCD_START_TIMEOUT_SECONDS = 60.0
+_ETCD_MEMBER_NAME = "member"  # the subdirectory with all of etcd's own files
 _ETCD_DATABASE_PATH = "member/snap/db"
 _SQLITE_SUFFIXES = ("-wal", "-shm")
 
@@ -88,12 +95,14 @@ class OfflineStore:
         """With `skips_corrupt`, a read of etcd omits the values that fail their checksum."""
         self._skips_corrupt, self._start_timeout_seconds = skips_corrupt, start_timeout_seconds
         self._config, self._work_directory = config, work_directory
-        self._new_path = work_directory / "new"
         self._etcd_directory = config.data_directory / ETCD_DIRECTORY_NAME
         self.etcd_origin = EtcdOrigin(
             cluster_state="new", peer_urls={config.node_id: str(config.member.etcd_peer_url)}
         )
         self._sqlite_file = config.sqlite_file if config.metadata == "sqlite" else None
+        # The etcd directory may be a mount point or a link, so only its contents are renamed.
+        self._new_path = (work_directory if self._sqlite_file else self._etcd_directory) / "new"
+        self._replaced_path = self._etcd_directory / "replaced"
 
     @contextlib.asynccontextmanager
     async def _open_store(self, path: Path, epoch: int) -> AsyncIterator[MetadataStore]:
@@ -137,7 +146,7 @@ class OfflineStore:
         async with self._open_store(path, 0) as store:
             return await store.read_cached(RECOVERED_KEYS)
 
-    async def _read_etcd(self) -> TransactionResult:
+    async def _read_etcd(self, directory: Path) -> TransactionResult:
         """Read a copy of the etcd directory, whose database may be ahead of its log after a crash.
 
         Some releases of etcd then skip new log entries as already applied, so the read bypasses
@@ -145,23 +154,26 @@ class OfflineStore:
         """
         try:
             path = self._work_directory / "old"
-            await asyncio.to_thread(shutil.copytree, self._etcd_directory, path)
+            ignore = shutil.ignore_patterns("lost+found", "new", "replaced")
+            await asyncio.to_thread(shutil.copytree, directory, path, ignore=ignore)
             return await self._read_records(path)
         except (UnavailableError, OSError) as error:
             if _is_host_failure(error):  # The database alone can lack the log's newest entries.
                 raise
         path = self._work_directory / "old-database"
         (path / _ETCD_DATABASE_PATH).parent.mkdir(parents=True)
-        shutil.copy(self._etcd_directory / _ETCD_DATABASE_PATH, path / _ETCD_DATABASE_PATH)
+        shutil.copy(directory / _ETCD_DATABASE_PATH, path / _ETCD_DATABASE_PATH)
         return await self._read_records(path)
 
     async def read_old_store(self) -> TransactionResult:
         """Return the records that outlive a recovery; none if the old store is gone."""
         path = self._sqlite_file or self._etcd_directory
+        if not self._sqlite_file and not list_wal_files(path):
+            path = self._replaced_path  # `install_store` may have been interrupted.
         if not (self._sqlite_file.exists() if self._sqlite_file else list_wal_files(path)):
             return _EMPTY_SNAPSHOT
         try:
-            result = await (self._read_records(path) if self._sqlite_file else self._read_etcd())
+            result = await (self._read_records if self._sqlite_file else self._read_etcd)(path)
         except OutdatedFileError:
             return _EMPTY_SNAPSHOT
         except (UnavailableError, OSError) as error:
@@ -182,14 +194,23 @@ class OfflineStore:
         return result
 
     def install_store(self) -> None:
-        path = self._sqlite_file or self._etcd_directory
         if self._sqlite_file is not None:
             for suffix in _SQLITE_SUFFIXES:
-                Path(f"{path}{suffix}").unlink(missing_ok=True)
-        elif path.exists():
-            path.rename(self._work_directory / "replaced")
-        self._new_path.replace(path)
-        sync_directory(path.parent)
+                Path(f"{self._sqlite_file}{suffix}").unlink(missing_ok=True)
+            replace_file(self._new_path, self._sqlite_file)
+            return
+        member_path = self._etcd_directory / _ETCD_MEMBER_NAME
+        create_directory(self._replaced_path)
+        if member_path.exists():
+            clear_directory(self._replaced_path)
+            replace_file(member_path, self._replaced_path / _ETCD_MEMBER_NAME)
+        trigger_failpoint("recovery-between-stores")
+        for path in filter(Path.is_file, self._etcd_directory.iterdir()):
+            path.unlink()  # They describe the old member, such as its version of etcd.
+        for path in sorted(self._new_path.iterdir(), key=Path.is_dir):  # The member is the last.
+            replace_file(path, self._etcd_directory / path.name)
+        for path in (self._replaced_path, self._new_path):
+            shutil.rmtree(path)
 
     async def build_store(self, epoch: int, values: Mapping[str, bytes]) -> TransactionResult:
         """Write a new store with one transaction for each value, and return its catalog."""
@@ -197,6 +218,8 @@ class OfflineStore:
             # Its revisions exceed those of every earlier file, so nodes refuse all of those.
             marked_revision = create_revision_marks(self._config).read_max_revision()
             create_database(self._new_path, max(epoch, marked_revision))
+        else:
+            clear_directory(self._new_path)  # of an interrupted recovery
         async with self._open_store(self._new_path, epoch) as store:
             for key, value in values.items():
                 await store.transact(puts={key: value})

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import shutil
 from pathlib import Path
 
 import msgspec
@@ -19,6 +18,7 @@ from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.server.identity.ballots import AcceptorState
 from refbank.system.files import (
+    clear_directory,
     create_directory,
     read_checked_file,
     sync_directory,
@@ -145,8 +145,8 @@ def label_etcd_directory(directory: Path, identity: ClusterIdentity) -> None:
 def discard_cluster_state(config: NodeConfig) -> None:
     """Prepare a cache or a provisional disk for another cluster. Repeatable after a crash."""
     directory = config.data_directory
-    if is_cache_only(config) and (directory / "part-types").exists():
-        shutil.rmtree(directory / "part-types")
+    if is_cache_only(config):
+        clear_directory(directory / "part-types")
     # Without its progress record, a storage node catches up before it votes.
     paths = [directory / CATALOG_FILE_NAME, directory / _PROGRESS_FILE_NAME]
     paths += [directory / _ETCD_DIRECTORY_NAME / LABEL_FILE_NAME, *directory.glob("last-state-*")]

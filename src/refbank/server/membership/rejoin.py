@@ -46,6 +46,7 @@ from refbank.server.rejoin.stores import (
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.storage.etcd_client import EtcdClient
 from refbank.storage.metadata import MetadataStore
+from refbank.system.files import list_directory
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 _RECONCILIATION_INTERVAL_SECONDS = 30.0
@@ -71,7 +72,7 @@ class Rejoin:
         self._repeat_decisions = repeat_decisions
         self._config, self._metadata, self._repair_blobs = config, metadata, repair_blobs
         self._marker_path = config.data_directory / BOOTSTRAP_MARKER_NAME
-        has_etcd_data = (config.data_directory / ETCD_DIRECTORY_NAME).exists()
+        has_etcd_data = bool(list_directory(config.data_directory / ETCD_DIRECTORY_NAME))
         self._state_file = StateFile(
             config.data_directory,
             config.node_id,

@@ -194,6 +194,11 @@ OPERATIONS = {
         RemovalCheck,
         SignedRemovals,
     ),
+    "rank_novel_contributions": Operation(
+        "List the recent contributions that were farthest from the bank, from a quorum.",
+        reviews.NoveltyRanking,
+        query=reviews.NoveltyQuery,
+    ),
     "list_held_contributions": Operation(
         "List the uploads that await a review, oldest first.", list[reviews.HeldContribution]
     ),

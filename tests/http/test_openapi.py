@@ -109,6 +109,7 @@ def test_every_operation_answers_as_described(
     call("list_pending_contributions", **door)
     call("get_pending_removals", **door)
     call("get_merge_progress", **door)
+    assert call("rank_novel_contributions", **door, limit=1)["contributions"]
     with pytest.raises(errors.HeldForReviewError) as held:
         admin_client.submit_contribution(
             "door", 1000 * create_rows(100, 3), station_id="s2", sequence=1

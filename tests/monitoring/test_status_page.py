@@ -1,5 +1,6 @@
 """The status page of a real cluster, in Chromium."""
 
+import io
 import re
 import shutil
 
@@ -11,6 +12,7 @@ from playwright.sync_api import expect, sync_playwright
 from refbank import Client
 from refbank.errors import HeldForReviewError
 from refbank.protocol.stations import StationReport
+from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster.peers import rank_members
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -117,6 +119,56 @@ def test_the_most_novel_contribution_comes_first(page, cluster):
     expect(identifiers.first).to_have_text(record.receipt.contribution_id)
 
 
+def test_a_faulty_majority_of_contributions_leads_until_it_is_removed(page, cluster):
+    def publish_rows(station_id, sequence, gain):
+        rows = gain * rng.normal(size=(100, 32))
+        options = {"station_id": station_id, "sequence": sequence, "skip_review": True}
+        receipt = client.submit_contribution("hood", rows, **options)
+        client.wait_until_published(receipt)
+        return receipt.contribution_id
+
+    client, rng = cluster.create_client(), np.random.default_rng(2)
+    client.create_part_type("hood", dimension=32)
+    try:
+        for index in range(3):
+            publish_rows("good", index, 1)
+        ids = [publish_rows("faulty", index, 50) for index in range(4)]
+        open_page(page, cluster)
+        stations = find_cells(page, "contributions", "Station")
+        expect(stations).to_have_count(10)
+        assert stations.all_inner_texts()[:4] == ["faulty"] * 4
+        ratios = find_cells(page, "contributions", "Novelty").all_inner_texts()
+        assert all(float(text.split()[0]) > 20 for text in ratios[:4])
+
+        client.retract_contributions("hood", ids[1:], reason="a lamp failed")
+        selection = RowSelection(contribution_id=ids[0], row_indices=(0,))
+        client.withdraw_rows("hood", [selection], reason="a scratch")
+        expect(stations).to_have_count(7)
+        expect(find_cells(page, "contributions", "Withdrawn rows")).to_have_text(["1"])
+        assert stations.all_inner_texts().index("faulty") == 6
+    finally:
+        client.retire_part_type("hood")
+        client.delete_part_type("hood")
+
+
+def test_refused_parts_are_a_problem(page, tmp_path):
+    def refuse_parts():
+        url = f"{cluster.endpoints[0]}/v1/part-types/door/scores?min_version=99"
+        token = {"Authorization": f"Bearer {cluster.admin_token}"}
+        for _ in range(10):
+            assert page.request.post(url, headers=token, data=body.getvalue()).status == 503
+        return find_problems(page, "scores_refused").count()
+
+    np.save(body := io.BytesIO(), np.eye(4, dtype=np.float32))
+    with LocalCluster(tmp_path, 1) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", dimension=4)
+        receipt = client.submit_contribution("door", np.eye(4), station_id="s1", sequence=1)
+        client.wait_until_published(receipt)
+        open_page(page, cluster)
+        wait_until(refuse_parts)
+
+
 def test_one_list_joins_the_stations_and_a_refresh_keeps_the_search(page, cluster):
     send_report(cluster, "door", "p02-s01", needs_recalibration=True)
     send_report(cluster, "empty", "p02-s02")
@@ -170,6 +222,7 @@ def test_long_names_and_a_held_upload_fit_on_a_phone(page, cluster):
     try:
         open_page(page, cluster)
         expect(find_problems(page, "uploads_held")).to_have_text([LONG_PART_TYPE])
+        expect(page.locator("#problems")).to_contain_text("1 upload awaits a review; see refbank r")
         expect(find_cells(page, "contributions", "Station")).to_contain_text([LONG_STATION_ID])
         for width in (320, 390, 970, 1280):
             page.set_viewport_size({"width": width, "height": 800})
@@ -276,6 +329,11 @@ def test_failures_lead_the_page_and_stale_data_keeps_its_time(page, cluster):
         cluster.kill_node(2)
         expect(find_problems(page, "no_quorum")).to_have_text(["voters"])
         expect(page.locator('article[data-key="door"]')).to_contain_text("unknown without a quorum")
+        page.reload()
+        expect(page.locator("#contributions")).to_contain_text("door are unknown without a quorum")
+        expect(page.locator("#stations")).to_contain_text("door are unknown without a quorum")
+        expect(page.locator("#stations")).to_contain_text("no report of node-1, node-2")
+        expect(page.locator("#stations")).to_contain_text("of at least")
 
         cluster.kill_node(0)
         expect(page.get_by_role("alert")).to_contain_text("This node gives no status")

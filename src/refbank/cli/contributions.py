@@ -68,6 +68,11 @@ def _print_record(record: ContributionRecord, as_json: bool) -> None:
     print_fields(fields)
 
 
+def _get_novelty_key(record: ContributionRecord) -> tuple[bool, float]:
+    has_rows = not record.retraction and len(record.withdrawn_vector_ids) < record.receipt.row_count
+    return has_rows, record.novelty.max_distance if record.novelty else -1.0
+
+
 @application.command("list")
 def list_contributions(
     part_type: PartTypeArgument,
@@ -76,7 +81,7 @@ def list_contributions(
     since: SinceOption = None,
     sort: Annotated[
         Literal["ledger", "novelty"],
-        typer.Option(help="Ledger order, or the largest distance to the earlier bank first."),
+        typer.Option(help="Ledger order, or the largest distance first and retracted ones last."),
     ] = "ledger",
     limit: Annotated[int | None, typer.Option(min=1, help="Show only the first ones.")] = None,
     config: ConfigOption = DEFAULT_CONFIG,
@@ -92,7 +97,7 @@ def list_contributions(
             limit=limit if sort == "ledger" else None,
         )
     if sort == "novelty":
-        records.sort(key=lambda r: r.novelty.max_distance if r.novelty else -1.0, reverse=True)
+        records.sort(key=_get_novelty_key, reverse=True)
     if as_json:
         print_json(records[:limit])
         return

@@ -10,7 +10,7 @@ import typer
 
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import format_time, print_json, print_records
-from refbank.protocol.messages import NodeStatus, PartTypeStatus, Problem
+from refbank.protocol.messages import ClusterStatus, NodeStatus, PartTypeStatus, Problem
 
 
 def _format_state(node: NodeStatus, problems: Iterable[Problem]) -> str:
@@ -23,6 +23,11 @@ def _format_state(node: NodeStatus, problems: Iterable[Problem]) -> str:
     # A broken link has the subject "A->B".
     is_named = any(node.member.node_id in problem.subject.split("->") for problem in problems)
     return "has a problem" if is_named else "up"
+
+
+def _list_silent_storage_nodes(status: ClusterStatus) -> list[str]:
+    ids = {p.subject for p in status.problems if p.kind in ("node_down", "node_not_reporting")}
+    return [n.member.node_id for n in status.nodes if n.member.group and n.member.node_id in ids]
 
 
 def _compute_pending_seconds(status: PartTypeStatus) -> int | None:
@@ -92,6 +97,10 @@ def print_status(
         },
         status.part_types,
     )
+    if not status.has_quorum:
+        print("Pending and held uploads are unknown without a quorum.")
+    if silent_ids := _list_silent_storage_nodes(status):
+        print(f"Stations and their problems may be missing: no report of {', '.join(silent_ids)}.")
     if stations := [(p.part_type.name, s) for p in status.part_types for s in p.stations]:
         print()
         print_records(

@@ -194,6 +194,7 @@ class Client:
     list_contributions = _make_blocking(AsyncClient.list_contributions)
     list_contribution_ids = _make_blocking(AsyncClient.list_contribution_ids)
     trace_vector = _make_blocking(AsyncClient.trace_vector)
+    rank_novel_contributions = _make_blocking(AsyncClient.rank_novel_contributions)
     list_stations = _make_blocking(AsyncClient.list_stations)
     list_station_changes = _make_blocking(AsyncClient.list_station_changes)
     list_station_reviews = _make_blocking(AsyncClient.list_station_reviews)

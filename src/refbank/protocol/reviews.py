@@ -4,11 +4,12 @@ from __future__ import annotations
 
 import re
 from collections.abc import Iterable
+from typing import Annotated
 
 import msgspec
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.ledger import ContributionRecord, Withdrawal
 from refbank.protocol.messages import Text
 from refbank.protocol.origins import Approval
 
@@ -81,6 +82,26 @@ class StationReviews(msgspec.Struct, frozen=True, kw_only=True):
 
 class StationReviewQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     lost_digest: str | None = None  # of an upload that a restore or a recovery has lost
+
+
+class NoveltyQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    limit: Annotated[int, msgspec.Meta(ge=1, le=100)] = 10
+
+
+class NovelContribution(msgspec.Struct, frozen=True, kw_only=True):
+    contribution: ContributionRecord
+    ratio: float  # of its largest distance to the bank that it joined, and `typical_distance`
+    typical_distance: float  # of a row of the ordinary contributions around it
+
+
+class NoveltyRanking(msgspec.Struct, frozen=True, kw_only=True):
+    """The recent contributions that are not retracted, by descending `ratio`."""
+
+    contributions: list[NovelContribution]
+    # They rank among `contributions`, but their farthest rows may be the withdrawn ones.
+    partly_withdrawn: list[NovelContribution]
+    ranked_count: int
+    unranked_count: int  # They joined an empty bank, so they have no distances.
 
 
 class RejectionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -74,7 +74,10 @@ def _list_replica_problems(status: ClusterStatus) -> Iterator[Problem]:
 def _list_review_problems(status: ClusterStatus) -> Iterator[Problem]:
     for item in status.part_types:
         if item.held_count:
-            message = f"{item.held_count} uploads await a review; see `refbank review list`"
+            subject = (
+                "1 upload awaits" if item.held_count == 1 else f"{item.held_count} uploads await"
+            )
+            message = f"{subject} a review; see `refbank review list`"
             yield Problem("uploads_held", item.part_type.name, message)
 
 

@@ -22,7 +22,12 @@ from refbank.protocol.connection import format_path
 from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
 from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import BulkRetractionRequest
-from refbank.protocol.reviews import HeldContribution, RejectionRequest
+from refbank.protocol.reviews import (
+    HeldContribution,
+    NoveltyQuery,
+    NoveltyRanking,
+    RejectionRequest,
+)
 
 _BULK_TIMEOUT_SECONDS = 120.0
 
@@ -47,6 +52,14 @@ class ReviewCalls(LedgerCalls):
             part_type, "GET", path, list[HeldContribution], timeout_seconds
         )
         return [item for item in held if selection.includes_upload(item.station_id, item.held_at)]
+
+    async def rank_novel_contributions(
+        self, part_type: str, *, limit: int = 10, timeout_seconds: float = TIMEOUT
+    ) -> NoveltyRanking:
+        """Return the `limit` recent contributions that were farthest from the bank."""
+        query = {"limit": create_message(NoveltyQuery, limit=limit).limit}
+        path = format_path(part_type, "novel-contributions")
+        return await self._request("GET", path, NoveltyRanking, timeout_seconds, query=query)
 
     async def approve_contribution(
         self,

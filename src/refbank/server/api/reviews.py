@@ -4,17 +4,24 @@ from __future__ import annotations
 
 import asyncio
 import time
+from weakref import WeakKeyDictionary
 
 from aiohttp import web
 
 from refbank.protocol.limits import validate_name
-from refbank.protocol.reviews import Rejection, RejectionRequest
-from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
+from refbank.protocol.reviews import NoveltyQuery, Rejection, RejectionRequest
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    create_json_response,
+    parse_parameters,
+    read_message,
+)
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.ingest.reviews import Reviews
 from refbank.server.ledger.receipt_signatures import trust_receipt_key
 from refbank.server.node import Node
+from refbank.server.review.novelty import NoveltyRanker
 
 _CONCURRENT_APPROVAL_COUNT = 2  # each has its vectors in memory
 
@@ -27,15 +34,18 @@ class ReviewApi:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._approvals = asyncio.Semaphore(_CONCURRENT_APPROVAL_COUNT)
+        self._rankers: WeakKeyDictionary[Archive, NoveltyRanker] = WeakKeyDictionary()
 
     def list_endpoints(self) -> list[Endpoint]:
         item = PART_TYPE + "/contributions/{contribution_id}"
         held, pending = PART_TYPE + "/held-contributions", PART_TYPE + "/pending-contributions"
+        novel = PART_TYPE + "/novel-contributions"
         key_path = "/v1/restore/receipt-keys/{public_key}"
         blob_path = "/internal/part-types/{part_type}/held-blobs/{digest}"
         return [
             Endpoint("GET", held, self.list_held_contributions, READERS, "group"),
             Endpoint("GET", pending, self.list_pending_contributions, READERS, "group"),
+            Endpoint("GET", novel, self.rank_novel_contributions, READERS, "group"),
             Endpoint("PUT", item + "/approval", self.approve_contribution, ADMINISTRATORS, "group"),
             Endpoint("PUT", item + "/rejection", self.reject_contribution, ADMINISTRATORS, "group"),
             Endpoint("GET", "/v1/receipt-keys", self.list_receipt_keys, ADMINISTRATORS, "storage"),
@@ -58,6 +68,16 @@ class ReviewApi:
     async def list_pending_contributions(self, request: web.Request) -> web.Response:
         reviews = await self._open_reviews(request)
         return create_json_response(await reviews.list_pending_contributions())
+
+    async def rank_novel_contributions(self, request: web.Request) -> web.Response:
+        limit = parse_parameters(request.query, NoveltyQuery).limit
+        archive = await self._open_archive(request)
+        await archive.read_head()
+        ranker = self._rankers.setdefault(archive, NoveltyRanker())
+        ranking = await archive.fetcher.read_locally(
+            ranker.rank_contributions, archive.store.history, limit, time.time()
+        )
+        return create_json_response(ranking)
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
         contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)

@@ -1,14 +1,13 @@
 // Polls the public API, and keeps the page's sections current.
 
-import { createElement, createFlagged, formatDuration, updateChildren } from "./elements.js";
+import { createElement, createFlagged, createNote, formatDuration, updateChildren } from "./elements.js";
 import * as sections from "./sections.js";
 
 const REFRESH_SECONDS = 10;
 const REQUEST_TIMEOUT_SECONDS = 15;
-const RECENT_CONTRIBUTION_COUNT = 50; // of each part type, rounded up to whole versions
 
 const searchInput = document.getElementById("station-search");
-// By part type: its manifests, stations and recent contributions, which change with its version.
+// By part type: its manifests, stations and novelty ranking, which change with its version.
 const histories = new Map();
 let snapshot = null; // the newest status, with its time on the node's clock and on the browser's
 let failure = null; // the error of the last refresh
@@ -38,16 +37,6 @@ async function fetchJson(path) {
   return { body: await response.json(), now: Date.parse(response.headers.get("Date")) / 1000 };
 }
 
-async function fetchRecentContributions(prefix, manifests) {
-  const [head, oldest] = [manifests[0], manifests.at(-1)];
-  const maxCount = head.contribution_count - RECENT_CONTRIBUTION_COUNT;
-  const previous = manifests.find((manifest) => manifest.contribution_count <= maxCount);
-  const base = previous ?? (oldest.previous_digest ? oldest : null);
-  const firstVectorId = (base?.vector_count ?? 0) + (base?.skipped_vector_id_count ?? 0);
-  const path = `${prefix}/versions/${head.version}/contributions?after_vector_id=${firstVectorId - 1}`;
-  return (await fetchJson(path)).body;
-}
-
 async function refreshHistory({ part_type: { name }, version }) {
   if (version === 0) return histories.delete(name);
   const known = histories.get(name);
@@ -57,8 +46,8 @@ async function refreshHistory({ part_type: { name }, version }) {
     const manifests = (await fetchJson(`${prefix}/versions?limit=100`)).body;
     if (manifests.length === 0) throw new Error("the node lists no version");
     const stations = (await fetchJson(`${prefix}/stations`)).body;
-    const contributions = await fetchRecentContributions(prefix, manifests);
-    histories.set(name, { manifests, stations, contributions });
+    const ranking = (await fetchJson(`${prefix}/novel-contributions`)).body;
+    histories.set(name, { manifests, stations, ranking });
   } catch (error) {
     histories.set(name, { ...known, error: error.message });
   }
@@ -85,6 +74,9 @@ function renderPage() {
   updateSection("failure", createFailureNotice());
   if (snapshot === null) {
     if (failure) updateSection("summary", [createFlagged("Health unknown", true)]);
+    for (const id of ["part-types", "stations", "contributions", "nodes"]) {
+      updateSection(id, [createNote(failure ? "Unknown." : "Loading…")]);
+    }
     return;
   }
   const { status, now, receivedAt } = snapshot;
@@ -97,7 +89,7 @@ function renderPage() {
   updateSection("problems", sections.createProblemList(status.problems));
   updateSection("part-types", sections.createPartTypeCards(status, histories, now));
   updateSection("stations", sections.createStationList(status, histories, now, searchInput.value));
-  updateSection("contributions", sections.createContributionList(histories, now));
+  updateSection("contributions", sections.createContributionList(status, histories, now));
   updateSection("nodes", sections.createNodeTable(status));
 }
 

@@ -17,6 +17,7 @@ const LATENCY_LIMIT_SECONDS = 0.1;
 // A station reports every minute.
 const REPORT_LIMIT_SECONDS = 180;
 const MAX_OPEN_PROBLEM_COUNT = 3; // of one kind
+const MAX_NAME_COUNT = 5; // in one notice
 const MAX_STATION_ROW_COUNT = 50;
 const MAX_CONTRIBUTION_ROW_COUNT = 10;
 
@@ -28,6 +29,37 @@ function formatShare(share) {
   return share == null ? null : `${(100 * share).toFixed(1)}%`;
 }
 
+function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+function formatNames(names) {
+  const otherCount = names.length - MAX_NAME_COUNT;
+  return names.slice(0, MAX_NAME_COUNT).join(", ") + (otherCount > 0 ? ` and ${formatCount(otherCount)} more` : "");
+}
+
+function createWarning(text) {
+  return createElement("p", {}, createFlagged(text, true));
+}
+
+// Names the part types whose ledger the page lacks, so that a short list cannot pass for the whole.
+function createHistoryNotices(status, histories, subject) {
+  const getState = (name) => {
+    const history = histories.get(name);
+    if (history?.error) return history.manifests ? "may be outdated" : "are unknown";
+    if (history) return null;
+    return status.has_quorum ? "are loading" : "are unknown";
+  };
+  const names = status.part_types.filter((item) => item.version > 0).map((item) => item.part_type.name);
+  const cause = status.has_quorum ? "" : " without a quorum";
+  return [...Map.groupBy(names, getState)]
+    .filter(([state]) => state !== null)
+    .map(([state, group]) => {
+      const text = `${subject} of ${formatNames(group)} ${state}`;
+      return state === "are loading" ? createNote(`${text}…`) : createWarning(`${text}${cause}.`);
+    });
+}
+
 function createAge(time, now, limitSeconds = Infinity) {
   if (time == null) return null;
   return createUnbroken(createFlagged(`${formatDuration(now - time)} ago`, now - time > limitSeconds));
@@ -35,15 +67,20 @@ function createAge(time, now, limitSeconds = Infinity) {
 
 export function createSummary({ problems, nodes }) {
   const count = problems.length;
-  if (count > 0) return [createFlagged(`${formatCount(count)} problem${count > 1 ? "s" : ""}`, true)];
+  if (count > 0) return [createFlagged(formatQuantity(count, "problem"), true)];
   return [createElement("span", { class: "good" }, `No problems: all ${nodes.length} nodes are up`)];
+}
+
+// A message encloses commands in backticks.
+function formatCode(message) {
+  return message.split(/`([^`]+)`/).map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
 }
 
 // Kinds are shown as they come, since a node of a later release may add some.
 export function createProblemList(problems) {
   const items = [...Map.groupBy(problems, (problem) => problem.kind)].map(([kind, group]) => {
     const lines = group.map(({ subject, message }) =>
-      createElement("p", { "data-key": subject }, createElement("b", {}, subject), `: ${message}`),
+      createElement("p", { "data-key": subject }, createElement("b", {}, subject), ": ", ...formatCode(message)),
     );
     const others = lines.splice(MAX_OPEN_PROBLEM_COUNT);
     const summary = createElement("summary", {}, `${formatCount(others.length)} more`);
@@ -85,10 +122,10 @@ function formatWaiting(count, oldestAt, now) {
   return formatCount(count) + (oldestAt == null ? "" : `, oldest ${formatDuration(now - oldestAt)}`);
 }
 
-function createPartTypeCard(item, history, problems, now) {
+function createPartTypeCard(item, history, status, now) {
   const { name, dimension, capacity, extractor_id: extractorId } = item.part_type;
   const [isPublished, p99] = [item.version > 0, item.latency_p99_seconds];
-  const hasProblem = (...kinds) => problems.some((p) => p.subject === name && kinds.includes(p.kind));
+  const hasProblem = (...kinds) => status.problems.some((p) => p.subject === name && kinds.includes(p.kind));
   const facts = {
     Version: isPublished ? `${item.version}, ${formatDuration(now - item.published_at)} ago` : "none yet",
     Rows: `${formatCount(item.row_count)} of ${formatCount(capacity)}`,
@@ -117,14 +154,15 @@ function createPartTypeCard(item, history, problems, now) {
     createNote(`${dimension} dimensions${extractorId ? `, extractor ${extractorId}` : ""}`),
     createElement("dl", {}, ...items),
     history?.manifests?.length ? createRadiusChart(history.manifests, now) : null,
-    history?.error && createFlagged(`Its contributions may be missing or outdated here: ${history.error}`, true),
+    // Without a quorum, that problem is the cause of every such error.
+    status.has_quorum && history?.error ? createWarning(`Its history could not be read: ${history.error}`) : null,
   );
 }
 
 export function createPartTypeCards(status, histories, now) {
   if (status.part_types.length === 0) return [createNote("None yet. Create one with refbank part-type create.")];
   return status.part_types.map((item) =>
-    createPartTypeCard(item, histories.get(item.part_type.name), status.problems, now),
+    createPartTypeCard(item, histories.get(item.part_type.name), status, now),
   );
 }
 
@@ -142,6 +180,13 @@ function listStations(status, histories, now) {
       return { ...station, state, hasProblem: kinds.length > 0 };
     });
   });
+}
+
+// One storage node keeps each part type's reports.
+function createReportNotices({ nodes, problems }) {
+  const isSilent = (id) => problems.some((p) => p.subject === id && ["node_down", "node_not_reporting"].includes(p.kind));
+  const ids = nodes.flatMap(({ member }) => (member.group ? member.node_id : [])).filter(isSilent);
+  return ids.length ? [createWarning(`Stations and their problems may be missing: no report of ${formatNames(ids)}.`)] : [];
 }
 
 export function createStationList(status, histories, now, searchText) {
@@ -165,35 +210,53 @@ export function createStationList(status, histories, now, searchText) {
   };
   const shown = matches.slice(0, MAX_STATION_ROW_COUNT);
   const advice = shown.length < matches.length ? ", those with problems first. Search to see others." : ".";
-  const note = createNote(`Showing ${formatCount(shown.length)} of ${formatCount(stations.length)}${advice}`);
-  return [note, createTable(columns, shown, (station) => station.key)];
+  const notices = [
+    ...createHistoryNotices(status, histories, "The contributing stations"),
+    ...createReportNotices(status),
+  ];
+  const total = `${notices.length > 0 ? "at least " : ""}${formatCount(stations.length)}`;
+  const note = createNote(`Showing ${formatCount(shown.length)} of ${total}${advice}`);
+  return [...notices, note, createTable(columns, shown, (station) => station.key)];
 }
 
-// Part types have different scales, so each distance is divided by its part type's median.
-function listNovelContributions({ contributions = [] }) {
-  const records = contributions.filter((record) => record.novelty);
-  const distances = records.map((record) => record.novelty.max_distance).filter((distance) => distance > 0);
-  const median = distances.sort((a, b) => a - b)[Math.floor((distances.length - 1) / 2)] ?? 1;
-  return records.map((record) => ({ ...record, ratio: record.novelty.max_distance / median }));
-}
-
-export function createContributionList(histories, now) {
-  const records = [...histories.values()].flatMap(listNovelContributions).sort((a, b) => b.ratio - a.ratio);
-  if (records.length === 0) return [createNote("None yet. A part type's first version has nothing to compare with.")];
+function createContributionTable(items, now) {
+  const records = items
+    .sort((a, b) => b.ratio - a.ratio)
+    .slice(0, MAX_CONTRIBUTION_ROW_COUNT)
+    .map(({ contribution, ratio }) => ({ ...contribution, ratio }));
   const columns = {
     Station: (r) => r.receipt.station_id,
     "Part type": (r) => r.receipt.part_type,
     Novelty: (r) => createUnbroken(`${r.ratio.toFixed(2)} × typical`),
     "Largest distance": (r) => r.novelty.max_distance.toPrecision(4),
     Rows: (r) => createUnbroken(formatCount(r.receipt.row_count)),
+    "Withdrawn rows": (r) => (r.withdrawn_vector_ids.length ? formatCount(r.withdrawn_vector_ids.length) : null),
     Received: (r) => createAge(r.receipt.acknowledged_at, now),
-    Retracted: (r) => r.retraction && "yes",
     "Contribution ID": (r) => r.receipt.contribution_id,
   };
-  return [
-    createNote("Novelty is the largest distance from a contribution to the bank that it joined."),
-    createTable(columns, records.slice(0, MAX_CONTRIBUTION_ROW_COUNT), (r) => r.receipt.contribution_id),
-  ];
+  return createTable(columns, records, (r) => r.receipt.contribution_id);
+}
+
+export function createContributionList(status, histories, now) {
+  const rankings = [...histories.values()].flatMap((history) => history.ranking ?? []);
+  const intact = rankings.flatMap((ranking) => ranking.contributions);
+  const withdrawn = rankings.flatMap((ranking) => ranking.partly_withdrawn);
+  const unrankedCount = rankings.reduce((count, ranking) => count + ranking.unranked_count, 0);
+  const notices = createHistoryNotices(status, histories, "The contributions");
+  const sections = [...notices];
+  if (intact.length > 0) {
+    const text = "Novelty is the largest distance from a contribution to the bank that it joined.";
+    sections.push(createNote(`${text} Retracted ones are omitted.`), createContributionTable(intact, now));
+  }
+  if (withdrawn.length > 0) {
+    const note = createNote("Partly withdrawn: their farthest rows may have left the bank.");
+    sections.push(note, createContributionTable(withdrawn, now));
+  }
+  if (unrankedCount > 0) {
+    const subject = formatQuantity(unrankedCount, "contribution");
+    sections.push(createNote(`Not ranked: ${subject} that joined an empty bank, with nothing to compare with.`));
+  }
+  return sections.length > 0 ? sections : [createNote("None.")];
 }
 
 export function createNodeTable({ nodes, problems }) {

@@ -26,7 +26,7 @@ from refbank.protocol.credentials import (
 from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
-from refbank.protocol.node_health import SILENCE_TIMEOUT_SECONDS, NodeHealth
+from refbank.protocol.node_health import MIN_REPEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, NodeHealth
 from refbank.protocol.resumable_uploads import ResumableUpload
 from refbank.protocol.transport import Transport, format_bearer_header
 
@@ -37,6 +37,8 @@ _ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
 _STALL_SECONDS = 5.0  # without a byte of a response that has begun
 _MAX_RESTART_COUNT = 3  # Later transfers must overtake the previous ones.
+_REPEAT_SECONDS = 1.0  # after which a load balancer that loses requests gets one again
+_LIVE_REPEAT_FACTOR, _LIVE_REPEAT_GROWTH = 2.5, 1.2  # The first is times the usual latency.
 _ATTEMPT_TIMEOUT_SECONDS = 3600.0  # a backstop; the caller's timeout applies first
 
 
@@ -81,7 +83,8 @@ class Connection:
             raise InvalidInputError(
                 f"cannot load ca_certificate={ca_certificate}: {error}"
             ) from error
-        self.health = NodeHealth(self.transport)
+        self.health = NodeHealth(self.transport, self.endpoints)
+        self._live_seconds = 0.0  # the moving average of a live part's latency through a gateway
         self._group_urls: dict[str, list[str]] = {}
         self._holder_urls: dict[str, str] = {}  # of unfinished uploads, by upload ID
         self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
@@ -98,6 +101,7 @@ class Connection:
                 lambda: self.request_once("GET", format_path(part_type)), timeout_seconds
             )
             self._group_urls[part_type] = headers[GROUP_URLS_HEADER].split()
+            self.health.record_node_urls(self._group_urls[part_type])
         return self._group_urls[part_type]
 
     async def request_once(
@@ -137,7 +141,6 @@ class Connection:
                 await asyncio.sleep(_STALL_SECONDS)
 
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
-            responses.pop(url, None)
             try:
                 async with self.transport.open_response(
                     url,
@@ -161,11 +164,31 @@ class Connection:
                 # A scoring-only node may run an earlier release, or be compromised.
                 raise UnavailableError(f"{url} refused the request: {error}") from error
 
+        async def send_live_part(url: str) -> tuple[Mapping[str, str], bytes]:
+            started_at, answer = time.monotonic(), await send_request(url)
+            seconds = time.monotonic() - started_at
+            self._live_seconds += 0.25 * (seconds - self._live_seconds)
+            return answer
+
+        async def send_until_answered(url: str) -> tuple[Mapping[str, str], bytes]:
+            responses.pop(url, None)
+            if is_live_part:
+                seconds = max(_LIVE_REPEAT_FACTOR * self._live_seconds, MIN_REPEAT_SECONDS)
+                return await self.health.repeat_if_lost(
+                    url, lambda: send_live_part(url), seconds, _LIVE_REPEAT_GROWTH
+                )
+            return await self.health.repeat_if_lost(
+                url,
+                lambda: send_request(url),
+                _REPEAT_SECONDS + probe_delay_seconds,
+                has_response=lambda: url in responses,
+            )
+
         return await race_nodes(
             self.health,
             "http",
             list_urls,
-            send_request,
+            send_until_answered,
             silence_timeout_seconds=silence_seconds,
             probe_delay_seconds=probe_delay_seconds,
             wait_until_stalled=wait_until_stalled,

@@ -23,6 +23,7 @@ from refbank.protocol.node_health import (
     Channel,
     NodeHealth,
 )
+from refbank.protocol.repetition import discard_result
 from refbank.protocol.transport import EndpointError, ForeignKeyError, NodeUnreachableError
 
 T = TypeVar("T")
@@ -41,11 +42,6 @@ def select_error(errors: Sequence[RefbankError]) -> RefbankError:
             not isinstance(error, EndpointError),
         ),
     )
-
-
-def _discard_result(task: asyncio.Task[Any]) -> None:
-    if not task.cancelled():
-        task.exception()
 
 
 async def race_nodes(
@@ -137,7 +133,7 @@ async def race_nodes(
     finally:
         for remaining in (*running.values(), *watchers.values()):
             remaining.cancel()
-            remaining.add_done_callback(_discard_result)
+            remaining.add_done_callback(discard_result)
 
 
 async def retry_until_timeout(

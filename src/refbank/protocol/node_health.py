@@ -12,17 +12,19 @@ import math
 import random
 import time
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
 from refbank.concurrency import cancel_tasks
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.protocol.repetition import discard_result, repeat_until_answered
 from refbank.protocol.scores import SHARD_SCORES_PATH, ProbeReply
 from refbank.protocol.transport import CONNECT_TIMEOUT_SECONDS, NodeUnreachableError, Transport
 
+T = TypeVar("T")
 Channel = Literal["http", "frames"]  # each has its own connections to a node
 Probe = asyncio.Task[float | RefbankError]  # the node's backlog in seconds, or why it has none
 
@@ -35,6 +37,8 @@ _SLOWDOWN_HALF_LIFE_SECONDS = 5.0  # of its logarithm
 _MAX_SLOWDOWN = 3.0
 # A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
 _UNCONNECTED_WEIGHT = 0.05  # of all such nodes together
+MIN_REPEAT_SECONDS = 0.25  # between the attempts at a load balancer
+_LOSS_LIFETIME_SECONDS = 60.0  # Requests are repeated for this long after a lost probe.
 
 
 class Status(enum.IntEnum):
@@ -56,6 +60,7 @@ class NodeState:
     measured_at: float = -math.inf
     slowdown: float = 1.0  # the recent peak of an answer's latency over the usual one
     slowed_at: float = -math.inf
+    probe_lost_at: float = -math.inf  # It stayed unanswered, although a later one was answered.
     is_connected: dict[Channel, bool] = field(default_factory=dict)  # False during the handshake
 
     def get_status(self, now: float) -> Status:
@@ -99,14 +104,40 @@ class NodeState:
 class NodeHealth:
     """Use it from the event loop of `transport`, and `close` it there."""
 
-    def __init__(self, transport: Transport) -> None:
+    def __init__(self, transport: Transport, endpoints: Collection[str] = ()) -> None:
+        """Each of `endpoints` may be a load balancer, until it is known as a node's own URL."""
+        self._possible_balancer_urls, self._has_sole_endpoint = set(endpoints), len(endpoints) == 1
+        self._overtaken_probes: set[asyncio.Task[Any]] = set()
         self._transport, self.handshakes = transport, transport.handshakes
         self._nodes: defaultdict[str, NodeState] = defaultdict(NodeState)
         self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
         self.answered_at = -math.inf  # of any node
 
     async def close(self) -> None:
-        await cancel_tasks(list(self._probes.values()))
+        await cancel_tasks([*self._probes.values(), *self._overtaken_probes])
+
+    def record_node_urls(self, urls: Iterable[str]) -> None:
+        self._possible_balancer_urls.difference_update(urls)
+
+    def _may_be_balancer(self, url: str) -> bool:
+        """One of several endpoints that has never answered is more likely a busy node."""
+        has_answered = self._nodes[url].answered_at > -math.inf
+        return url in self._possible_balancer_urls and (has_answered or self._has_sole_endpoint)
+
+    def _loses_requests(self, url: str, within_seconds: float = _LOSS_LIFETIME_SECONDS) -> bool:
+        return time.monotonic() - self._nodes[url].probe_lost_at < within_seconds
+
+    def _probe_for_losses(self, url: str) -> None:
+        if self._loses_requests(url):
+            is_due = not self._loses_requests(url, _LOSS_LIFETIME_SECONDS / 2)
+        else:
+            is_due = not self.handshakes.get_cooldown_seconds()
+        if is_due and self._may_be_balancer(url):
+            self.start_probe(url, "http")
+
+    def _is_awaiting_handshake(self, url: str) -> bool:
+        """Return whether a handshake acts as the probe. A balancer may pass one to a hung node."""
+        return self.handshakes.get_start_time(url) < math.inf and not self._may_be_balancer(url)
 
     def get_status(self, url: str) -> Status:
         return self._nodes[url].get_status(time.monotonic())
@@ -125,6 +156,8 @@ class NodeHealth:
     def track_request(self, url: str, channel: Channel) -> Iterator[None]:
         node = self._nodes[url]
         node.is_connected.setdefault(channel, False)
+        if channel == "frames":  # Only a route names their destinations.
+            self._possible_balancer_urls.discard(url)
         try:
             yield
         except RefbankError as error:
@@ -180,11 +213,68 @@ class NodeHealth:
                 self.start_probe(drawn_url, channel)
         return ordered
 
+    async def _request_health(self, url: str) -> None:
+        """At a load balancer, any node's answer counts."""
+        deadline = time.monotonic() + CONNECT_TIMEOUT_SECONDS
+
+        async def send_probe() -> None:
+            seconds = deadline - time.monotonic()
+            await self._transport.request_bytes(url, "GET", "/health", timeout_seconds=seconds)
+
+        async def wait_until_due() -> None:
+            await asyncio.sleep(MIN_REPEAT_SECONDS)
+            if not self._loses_requests(url):
+                await self.handshakes.wait_for_cooldown()
+
+        def record_loss(probe: asyncio.Task[None]) -> None:
+            if probe.cancel():
+                self._nodes[url].probe_lost_at = time.monotonic()
+
+        def watch_probe(probe: asyncio.Task[None]) -> None:
+            self._overtaken_probes.add(probe)
+            probe.add_done_callback(self._overtaken_probes.discard)
+            probe.add_done_callback(discard_result)
+            asyncio.get_running_loop().call_later(SILENCE_TIMEOUT_SECONDS, record_loss, probe)
+
+        if self._may_be_balancer(url):
+            await repeat_until_answered(send_probe, wait_until_due, watch_probe)
+        else:
+            await send_probe()
+
+    async def repeat_if_lost(
+        self,
+        url: str,
+        send_request: Callable[[], Coroutine[Any, Any, T]],
+        delay_seconds: float,
+        growth_factor: float = 1.5,
+        has_response: Callable[[], bool] = lambda: False,
+    ) -> T:
+        """Return the answer of the idempotent `send_request`.
+
+        While probes show that a load balancer at `url` passes some requests to a hung node, it is
+        sent again after `delay_seconds`, which grows by `growth_factor` each time.
+        """
+
+        async def wait_until_due() -> None:
+            nonlocal delay_seconds
+            await asyncio.sleep(delay_seconds)
+            delay_seconds *= growth_factor
+            poll_seconds = PROBE_INTERVAL_SECONDS
+            while True:
+                if not has_response():
+                    self._probe_for_losses(url)
+                    if self._loses_requests(url):
+                        return
+                await asyncio.sleep(poll_seconds)
+                poll_seconds = min(growth_factor * poll_seconds, CONNECT_TIMEOUT_SECONDS)
+
+        if url not in self._possible_balancer_urls:
+            return await send_request()
+        return await repeat_until_answered(send_request, wait_until_due)
+
     async def _request_backlog(self, url: str, channel: Channel, header: bytes) -> float:
         if channel == "http":
-            await self._transport.request_bytes(
-                url, "GET", "/health", timeout_seconds=CONNECT_TIMEOUT_SECONDS
-            )
+            await self._request_health(url)
             return 0.0
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
@@ -218,7 +308,8 @@ class NodeHealth:
         return self._probes[key]
 
     async def _is_silent(self, url: str, channel: Channel, timeout_seconds: float) -> bool:
-        if (started_at := self.handshakes.get_start_time(url)) < math.inf:  # It acts as the probe.
+        if self._is_awaiting_handshake(url):
+            started_at = self.handshakes.get_start_time(url)
             await asyncio.sleep(timeout_seconds)
             if is_silent := self.handshakes.get_start_time(url) == started_at:
                 self._nodes[url].record_failure(Status.DOWN, time.monotonic())
@@ -242,7 +333,7 @@ class NodeHealth:
 
     async def wait_for_answer(self, urls: Collection[str], since: float, seconds: float) -> bool:
         """Probe `urls`. Return whether any node answers anything within `seconds` of `since`."""
-        connecting_urls = {url for url in urls if self.handshakes.get_start_time(url) < math.inf}
+        connecting_urls = set(filter(self._is_awaiting_handshake, urls))
         pending = {
             self.start_probe(url, "frames" if self.is_connected(url, "frames") else "http")
             for url in set(urls) - connecting_urls

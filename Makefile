@@ -22,7 +22,7 @@ test:
 	@$(MAKE) --no-print-directory --jobs lint pytest
 
 pytest: etcd chromium fault-tools kernels bytecode previous-release
-	$(PYTEST) $(PYTEST_ARGUMENTS)
+	$(PYTEST) --compiled $(PYTEST_ARGUMENTS)
 
 COMPILE_KERNELS := $(BIN)/python -P -c \
   'from refbank.deployment.processes import warm_kernel_cache; warm_kernel_cache()'

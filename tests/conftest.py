@@ -13,8 +13,11 @@ from hypothesis import HealthCheck, settings
 
 from refbank.concurrency import run_coroutine
 from refbank.protocol.ledger import Receipt
+from refbank.timers import set_timer_scale
 
 pytest_plugins = ["scheduling"]
+
+TIMER_SCALE = 0.1
 
 # No test may depend on the machine's speed.
 settings.register_profile("untimed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
@@ -24,16 +27,20 @@ settings.load_profile("untimed")
 
 def pytest_addoption(parser):
     parser.addoption("--no-cluster", action="store_true", help="skip tests that start a cluster")
+    parser.addoption("--compiled", action="store_true", help="`make kernels` has just run")
 
 
 def pytest_configure(config):
     def skip_test(*_, **__):
         pytest.skip("it starts a cluster")
 
+    config.addinivalue_line("markers", "real_timers: its own clusters and stations are not scaled")
+    patch = pytest.MonkeyPatch()
+    config.add_cleanup(patch.undo)
     if config.getoption("--no-cluster"):
-        patch = pytest.MonkeyPatch()
         patch.setattr("refbank.testing.local_cluster.LocalCluster.__init__", skip_test)
-        config.add_cleanup(patch.undo)
+    if config.getoption("--compiled"):  # The workers would check the cache in turn, for seconds.
+        patch.setattr("refbank.testing.local_cluster.warm_kernel_cache", lambda: None)
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -55,6 +62,18 @@ def isolate_replica_sharing(tmp_path_factory):
     """Keep the tests' stations out of the user's cache directory."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("REFBANK_SHARING_DIRECTORY", str(tmp_path_factory.mktemp("sharing")))
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def scale_timers():
+    with set_timer_scale(TIMER_SCALE):
+        yield
+
+
+@pytest.fixture(autouse=True)
+def keep_real_timers(request):
+    with set_timer_scale(1 if request.node.get_closest_marker("real_timers") else TIMER_SCALE):
         yield
 
 

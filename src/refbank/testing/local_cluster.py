@@ -32,11 +32,12 @@ from refbank.deployment.topology import (
     create_members,
     list_uniform_nodes,
 )
-from refbank.errors import NotFoundError
+from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.messages import Member
 from refbank.server.config import read_node_config
 from refbank.testing.waiting import wait_until
+from refbank.timers import set_timer_scale
 
 T = TypeVar("T")
 # One value for all nodes, or a function of the node index.
@@ -66,6 +67,7 @@ class LocalCluster:
         config_overrides: PerNode[Mapping[str, object]] | None = None,
         environment: PerNode[Mapping[str, str]] | None = None,
         command_prefix: PerNode[Sequence[str]] = (),
+        timer_scale: float | None = None,
     ) -> None:
         """Write the cluster's configuration without starting it.
 
@@ -75,7 +77,12 @@ class LocalCluster:
             config_overrides: fields of the node's configuration file.
             environment: variables added to this process's environment.
             command_prefix: a wrapper that executes the node, such as `taskset -c 0`.
+            timer_scale: shortens the polls and waits of the nodes and, until `close`, of this
+                process's stations. The default is the enclosing setting, or 1 for the real values.
         """
+        if timer_scale is not None and not 0 < timer_scale <= 1:
+            raise InvalidInputError(f"{timer_scale=}; expected a number above 0 and at most 1")
+        self._timer_scale, self._timer_scope = timer_scale, contextlib.ExitStack()
         self.directory = ClusterDirectory(directory)
         self._config_overrides, self._environment = config_overrides or {}, environment or {}
         self._command_prefix = command_prefix
@@ -101,6 +108,8 @@ class LocalCluster:
 
     def __enter__(self) -> Self:
         try:
+            if self._timer_scale is not None:
+                self._timer_scope.enter_context(set_timer_scale(self._timer_scale))
             for index in range(self.node_count):
                 self.start_node(index)
             wait_until_ready(self._nodes)
@@ -125,6 +134,7 @@ class LocalCluster:
             self._watchdog.communicate()
             self._watchdog = None
         self._ports.close()
+        self._timer_scope.close()
 
     # Clients
 

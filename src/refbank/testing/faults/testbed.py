@@ -125,6 +125,7 @@ class FaultTestbed:
             config_overrides={"scoring_thread_count": 2, "merge_thread_count": 1},
             environment=lambda index: self._environment | self.node_environments.get(index, {}),
             command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
+            timer_scale=1.0,
         )
         for index in self.nodes:
             self.mount_disk(self.cluster.get_data_directory(index))

@@ -141,6 +141,7 @@ def upgrade_cluster(directory: Path, options: UpgradeOptions) -> UpgradeReport:
         cluster_directory,
         config_overrides={"scoring_thread_count": 2, "merge_thread_count": 2},
         environment=lambda index: _create_environment(sources[index]),
+        timer_scale=1.0,  # An earlier release may lack the setting.
     )
     with cluster, contextlib.ExitStack() as stack:
         bank = (cluster.client_config_path, options.row_count, options.capacity)

@@ -2,8 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
 import os
 import signal
+from collections.abc import Iterator
 from pathlib import Path
 
 FAILPOINT_DIRECTORY_VARIABLE = "REFBANK_FAILPOINT_DIRECTORY"
@@ -26,3 +29,19 @@ def trigger_failpoint(name: str) -> None:
         except FileNotFoundError:
             continue
         os.kill(os.getpid(), signal_number)
+
+
+async def wait_at_failpoint(name: str) -> None:
+    """Suspend only the calling task, for as long as a test holds `name`."""
+    while _DIRECTORY is not None and os.path.exists(Path(_DIRECTORY, f"{name}.wait")):
+        await asyncio.sleep(0.1)
+
+
+@contextlib.contextmanager
+def hold_failpoint(directory: Path, name: str) -> Iterator[None]:
+    """For a test: suspend the tasks that reach `name` in processes that use `directory`."""
+    (path := directory / f"{name}.wait").touch()
+    try:
+        yield
+    finally:
+        path.unlink()

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import random
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Self
@@ -19,6 +20,8 @@ from refbank.client.calls.versions import VersionCalls
 from refbank.client.calls.withdrawals import WithdrawalCalls
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
+from refbank.protocol.credentials import read_public_key
+from refbank.replication.removed_row_poller import RemovedRowPoller
 from refbank.replication.source import VersionSource
 from refbank.storage.blobs import BlobStore
 
@@ -69,6 +72,15 @@ class AsyncClient(
         )
         self._version_sources[part_type] = source
         return source
+
+    def create_removed_row_poller(self, part_type: str) -> RemovedRowPoller:
+        """Return what a station's removal guard follows. Use it on this client's loop."""
+        connection = self._connection
+        urls = random.sample(connection.endpoints, len(connection.endpoints))
+        public_key = read_public_key(connection.token)
+        return RemovedRowPoller(
+            connection.transport, part_type, lambda: urls, public_key, self._site
+        )
 
     async def __aenter__(self) -> Self:
         return self

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any, get_args
 
@@ -15,6 +15,7 @@ from refbank.formats import check_format_version
 from refbank.search.cpu.format.layout import CODES_FORMAT_VERSION, FORMAT_VERSION
 from refbank.search.cpu.format.offset_checks import check_offsets
 from refbank.search.cpu.format.packed_arrays import pack_arrays, unpack_arrays
+from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.residency import change_residency, count_bytes
 from refbank.search.cpu.format.row_source import Residency, RowSource, read_rows
 from refbank.search.cpu.format.scope import get_scopes
@@ -291,6 +292,15 @@ class ExactIndex:
             )
         return index
 
+    def exclude_rows(self, is_excluded: Callable[[VectorIds], NDArray[np.bool_]]) -> ExactIndex:
+        """Return a view without the rows whose ids `is_excluded` marks, or `self` if it has none.
+
+        Unlike `update`, it only clears live bits, so it reads no row and never rebuilds.
+        """
+        subindexes = self._clear_live_bits(lambda s: np.flatnonzero(is_excluded(s.row_ids)))
+        view = ExactIndex(self.dimension, subindexes, self._source, self.residency)
+        return self if view.row_count == self.row_count else view
+
     def _add_rows(
         self,
         vectors: Vectors | None,
@@ -318,19 +328,26 @@ class ExactIndex:
     def _get_segments(self) -> list[Segment]:
         return list_segments(self._subindexes)
 
-    def _remove_rows(self, row_ids: VectorIds) -> list[Subindex]:
-        """Return the subindexes that still have rows after the removal."""
-        subindexes, is_found = [], np.zeros(len(row_ids), np.bool_)
+    def _clear_live_bits(self, find_positions: Callable[[Segment], Indices]) -> list[Subindex]:
+        """Return the subindexes that still have rows afterwards."""
+        subindexes = []
         for subindex in self._subindexes:
-            segments = []
-            for segment in subindex.segments:
-                is_live, positions = segment.find_rows(row_ids)
-                segments.append(segment.remove_rows(positions))
-                is_found |= is_live
-            added_segments = (segment for segment in segments[1:] if segment.live_count)
-            subindexes.append(replace(subindex, segments=(segments[0], *added_segments)))
-        _require_found(row_ids, is_found, "removed_row_ids")
+            first, *added = (s.remove_rows(find_positions(s)) for s in subindex.segments)
+            segments = first, *(segment for segment in added if segment.live_count)
+            subindexes.append(replace(subindex, segments=segments))
         return [subindex for subindex in subindexes if subindex.live_count]
+
+    def _remove_rows(self, row_ids: VectorIds) -> list[Subindex]:
+        is_found = np.zeros(len(row_ids), np.bool_)
+
+        def find_positions(segment: Segment) -> Indices:
+            is_live, positions = segment.find_rows(row_ids)
+            is_found[is_live] = True
+            return positions
+
+        subindexes = self._clear_live_bits(find_positions)
+        _require_found(row_ids, is_found, "removed_row_ids")
+        return subindexes
 
 
 def _convert_ids(row_ids: ArrayLike, name: str) -> VectorIds:

@@ -54,8 +54,11 @@ class OverloadedError(UnavailableError):
     code = "overloaded"
     http_status = 429
 
-    def __init__(self, *arguments: object, is_shedding: bool = False) -> None:
+    def __init__(
+        self, *arguments: object, is_shedding: bool = False, retry_seconds: float | None = None
+    ) -> None:
         super().__init__(*arguments)
+        self.retry_seconds = retry_seconds  # An earlier retry would only add to the overload.
         self.is_shedding = is_shedding  # The node refuses so many live parts that no retry helps.
 
 

@@ -80,3 +80,27 @@ def test_connected_node_is_preferred_until_it_is_saturated():
     assert used.compute_weight("frames", 3, 1.0) > 100 * unused.compute_weight("frames", 3, 1.0)
     used.utilization = 1.0
     assert used.compute_weight("frames", 3, 1.0) < unused.compute_weight("frames", 3, 1.0)
+
+
+def test_a_refusal_with_a_retry_time_causes_no_other_connection(run_race):
+    outcomes = {"a": [OverloadedError("full", retry_seconds=5.0)], "b": ["answer"]}
+    with pytest.raises(OverloadedError):
+        run_race(outcomes)
+    health = run_race.cluster.health
+    assert outcomes["b"] == ["answer"]
+    assert not health.accepts_optional_request("b", "http")
+    assert health.accepts_optional_request("b", "frames")  # A live part is still hedged.
+
+
+@pytest.mark.parametrize(
+    ("retry_seconds", "expected_seconds"), [(10.0, 10), (1e9, 15), (float("nan"), 0.2)]
+)
+def test_a_retry_waits_for_the_named_time(run_in_virtual_time, retry_seconds, expected_seconds):
+    async def refuse_once():
+        times.append(asyncio.get_running_loop().time())
+        if len(times) == 1:
+            raise OverloadedError("full", retry_seconds=retry_seconds)
+
+    times = []
+    run_in_virtual_time(retry_until_timeout(refuse_once, 60))
+    assert 0.49 <= (times[1] - times[0]) / expected_seconds <= 1.51

@@ -27,7 +27,7 @@ from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
 from refbank.protocol.node_health import MIN_REPEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, NodeHealth
-from refbank.protocol.resumable_uploads import ResumableUpload
+from refbank.protocol.resumable_uploads import MAX_DIRECT_BYTES, ResumableUpload
 from refbank.protocol.transport import Transport, format_bearer_header
 
 T = TypeVar("T")
@@ -35,6 +35,7 @@ T = TypeVar("T")
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\s,;:?#]*)?")
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
+_UPLOAD_QUEUE_SECONDS = 1.0  # of that, a small one waits without probes, which need a connection
 _STALL_SECONDS = 5.0  # without a byte of a response that has begun
 _MAX_RESTART_COUNT = 3  # Later transfers must overtake the previous ones.
 _REPEAT_SECONDS = 1.0  # after which a load balancer that loses requests gets one again
@@ -123,6 +124,9 @@ class Connection:
         preferred = [url for url in endpoints if url in preferred_urls]
         is_upload = "chunks" in options and not is_live_part
         silence_seconds = _UPLOAD_SILENCE_TIMEOUT_SECONDS if is_upload else SILENCE_TIMEOUT_SECONDS
+        if is_upload and sum(map(len, options["chunks"])) <= MAX_DIRECT_BYTES:
+            silence_seconds -= _UPLOAD_QUEUE_SECONDS
+            probe_delay_seconds += _UPLOAD_QUEUE_SECONDS
         responses: dict[str, aiohttp.ClientResponse] = {}  # of each URL's current attempt
 
         def list_urls() -> list[str]:

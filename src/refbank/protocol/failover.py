@@ -29,6 +29,13 @@ from refbank.protocol.transport import EndpointError, ForeignKeyError, NodeUnrea
 T = TypeVar("T")
 
 _MAX_OVERLOADED_COUNT = 2  # Each refusal costs an overloaded node the time to answer it.
+_MIN_DEFERRED_ATTEMPT_COUNT = 4  # of a call, whatever retry time a node names
+
+
+def _get_retry_seconds(error: Exception) -> float | None:
+    """A node could name any time, also NaN."""
+    seconds = error.retry_seconds if isinstance(error, OverloadedError) else None
+    return seconds if seconds is not None and seconds > 0 else None
 
 
 def select_error(errors: Sequence[RefbankError]) -> RefbankError:
@@ -98,7 +105,9 @@ async def race_nodes(
                 untried = [url for url in urls if url not in failures and url not in running]
                 if active_count > 0:
                     untried = [u for u in untried if health.accepts_optional_request(u, channel)]
-                if untried and overloaded_count < _MAX_OVERLOADED_COUNT:
+                # Every node stores each upload, so another one has no more room for it.
+                is_deferred = any(map(_get_retry_seconds, failures.values()))
+                if untried and overloaded_count < _MAX_OVERLOADED_COUNT and not is_deferred:
                     if active_count == 0:  # A hedge during a handshake would only cause another.
                         hedge_at = now + hedge_seconds
                         if not health.is_connected(untried[0], channel):
@@ -161,6 +170,8 @@ async def retry_until_timeout(
         ):
             raise error
         last_error = error
+        if (retry_seconds := _get_retry_seconds(error)) is not None:
+            return min(retry_seconds, timeout_seconds / _MIN_DEFERRED_ATTEMPT_COUNT)
         return min(max(2 * previous_seconds, 0.2 if is_overloaded else 0.02), 1.0)
 
     try:

@@ -14,6 +14,7 @@ from typing import Any
 
 import aiohttp
 
+NODE_PROTOCOL = "refbank-node"  # A node offers it by ALPN, to pass the stations' handshakes.
 _FAST_SECONDS = 0.1  # also over a WAN
 _COOLDOWN_FACTOR = 10.0  # times the excess over that; a fleet's handshakes then use a node in part
 _MAX_COOLDOWN_SECONDS = 5.0  # It also delays the detection of a silent node.

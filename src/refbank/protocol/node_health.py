@@ -37,6 +37,7 @@ _SLOWDOWN_HALF_LIFE_SECONDS = 5.0  # of its logarithm
 _MAX_SLOWDOWN = 3.0
 # A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
 _UNCONNECTED_WEIGHT = 0.05  # of all such nodes together
+_STORM_SECONDS = 30.0  # without optional HTTP connections, after a node has named a time to retry
 MIN_REPEAT_SECONDS = 0.25  # between the attempts at a load balancer
 _LOSS_LIFETIME_SECONDS = 60.0  # Requests are repeated for this long after a lost probe.
 
@@ -112,6 +113,7 @@ class NodeHealth:
         self._nodes: defaultdict[str, NodeState] = defaultdict(NodeState)
         self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
         self.answered_at = -math.inf  # of any node
+        self._deferred_at = -math.inf  # when a node last named a time to retry
 
     async def close(self) -> None:
         await cancel_tasks([*self._probes.values(), *self._overtaken_probes])
@@ -150,7 +152,9 @@ class NodeHealth:
 
     def accepts_optional_request(self, url: str, channel: Channel) -> bool:
         """Return whether a request that is not necessary, such as a hedge, may go to `url`."""
-        return self.is_connected(url, channel) or not self.handshakes.get_cooldown_seconds()
+        is_deferred = channel == "http" and time.monotonic() - self._deferred_at < _STORM_SECONDS
+        is_busy = is_deferred or self.handshakes.get_cooldown_seconds()
+        return self.is_connected(url, channel) or not is_busy
 
     @contextlib.contextmanager
     def track_request(self, url: str, channel: Channel) -> Iterator[None]:
@@ -162,6 +166,8 @@ class NodeHealth:
             yield
         except RefbankError as error:
             node.record_outcome(channel, error, time.monotonic())
+            if isinstance(error, OverloadedError) and error.retry_seconds is not None:
+                self._deferred_at = time.monotonic()
             raise
         else:
             node.record_outcome(channel, None, time.monotonic())

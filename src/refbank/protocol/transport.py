@@ -20,7 +20,7 @@ from aiohttp.http import StreamWriter
 
 from refbank import errors
 from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
-from refbank.protocol.handshakes import Handshakes
+from refbank.protocol.handshakes import NODE_PROTOCOL, Handshakes
 from refbank.protocol.identity import (
     CLUSTER_HEADER,
     CLUSTER_ID_HEADER,
@@ -44,6 +44,7 @@ Chunks = Sequence[bytes | memoryview]
 Query = Mapping[str, str | int | float | None]
 Authenticator = Callable[[str], Mapping[str, str]]  # returns the headers for a node's URL
 
+RETRY_HEADER = "Refbank-Retry-Seconds"  # Unlike Retry-After, only a measured time has it.
 CONNECT_TIMEOUT_SECONDS = 3.0
 _KEEPALIVE_OPTIONS = {
     "TCP_KEEPIDLE": 4,
@@ -233,7 +234,11 @@ async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
         error = msgspec.json.decode(await response.read(), type=ErrorResponse)
     except msgspec.DecodeError:
         raise NodeUnreachableError(f"{url} answered HTTP {response.status}") from None
-    raise create_error(error)
+    refusal = create_error(error)
+    if isinstance(refusal, errors.OverloadedError):
+        with contextlib.suppress(KeyError, ValueError):
+            refusal.retry_seconds = float(response.headers[RETRY_HEADER])
+    raise refusal
 
 
 @contextmanager
@@ -274,6 +279,8 @@ class Transport:
         self._ssl: ssl.SSLContext | bool = (
             ssl.create_default_context(cafile=ca_certificate) if ca_certificate else True
         )
+        if is_node and isinstance(self._ssl, ssl.SSLContext):
+            self._ssl.set_alpn_protocols(["http/1.1", NODE_PROTOCOL])
         self._session: aiohttp.ClientSession | None = None
         self.pacer, self.handshakes = UploadPacer(), Handshakes()
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.

@@ -12,7 +12,7 @@ import resource
 import signal
 import socket
 import sys
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -30,7 +30,6 @@ from refbank.server.config import NodeConfig, read_node_config
 from refbank.server.gate import Gate
 from refbank.server.logs import configure_logging
 from refbank.server.network.openssl import create_tls_factory
-from refbank.server.network.streams import Stream
 from refbank.server.network.transport import accept_connections
 from refbank.server.node import Node
 from refbank.server.rejoin.tasks import run_until_first_ends
@@ -59,7 +58,7 @@ def _configure_process() -> None:
 async def _serve_application(
     config: NodeConfig, listener: socket.socket, application: web.Application
 ) -> AsyncIterator[ConnectionRegistry]:
-    create_stream: Callable[[socket.socket], Stream] = Stream
+    create_stream = None
     if urlsplit(config.member.url).scheme == "https":
         create_stream = create_tls_factory(config.certificate, config.private_key)
     connections = ConnectionRegistry()

@@ -35,9 +35,11 @@ from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.orphans import OrphanApi
 from refbank.server.api.part_types import PartTypeApi
+from refbank.server.api.request_turns import RequestTurns
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     RESERVATION_KEY,
+    UPLOAD_QUEUE_KEY,
     check_body_size,
     create_json_response,
     defer_continue,
@@ -54,7 +56,8 @@ from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.signed_removals import SignedRemovalApi
 from refbank.server.api.stations import StationApi
 from refbank.server.api.status_page import adapt_refusal
-from refbank.server.api.uploads import PIECES_PATH
+from refbank.server.api.upload_queue import UploadQueue
+from refbank.server.api.uploads import PIECES_PATH, QUEUED_PATHS
 from refbank.server.api.versions import VersionApi
 from refbank.server.api.withdrawals import WithdrawalApi
 from refbank.server.identity.poller import IDENTITY_PATH
@@ -118,10 +121,14 @@ async def _list_members_in_scope(
     return group if node.disk.can_write else node.peers.list_writable(group) or group
 
 
-def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Handler:
+def _create_handler(
+    node: Node, endpoint: Endpoint, budget: MemoryBudget, turns: RequestTurns | None
+) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
         caller = _authenticate_request(node, request)
         credential = caller.credential
+        if turns is not None and credential.role == "station":
+            await turns.wait_for_turn()
         if endpoint.path != SHARD_SCORES_PATH:  # Its session checks each frame for deletions.
             credential = node.catalog.limit_credential(credential)
         request[CREDENTIAL_KEY] = credential
@@ -145,6 +152,8 @@ def _create_handler(node: Node, endpoint: Endpoint, budget: MemoryBudget) -> Han
                 members = node.peers.list_writable(members) or node.peers.list_admitted(members)
                 body = await read_body(request, endpoint.max_body_bytes)
                 return await forward_request(node, request, members, body)
+        if endpoint.path in QUEUED_PATHS:
+            request.app[UPLOAD_QUEUE_KEY].check_room(credential.credential_id)
         # Internal handlers watch the disk themselves, and a scoring connection outlives a stall.
         if endpoint.roles == NODES or endpoint.is_long_lived or endpoint.path == SHARD_SCORES_PATH:
             return await endpoint.handler(request)
@@ -240,12 +249,14 @@ def create_application(node: Node) -> web.Application:
         except RefbankError as error:
             return _close_if_unauthenticated(request, create_error_response(error))
 
-    application = web.Application()
+    application, turns = web.Application(), RequestTurns()
+    application[UPLOAD_QUEUE_KEY] = UploadQueue()
     score_budget = MemoryBudget(_BODY_MEMORY_BYTES, _SCORE_WAIT_SECONDS)
     other_budget = MemoryBudget(_BODY_MEMORY_BYTES, _UPLOAD_WAIT_SECONDS)
     for endpoint in list_endpoints(node):
         is_scoring = endpoint.path in (SHARD_SCORES_PATH, PART_TYPE + "/scores")
-        handler = _create_handler(node, endpoint, score_budget if is_scoring else other_budget)
+        budget = score_budget if is_scoring else other_budget
+        handler = _create_handler(node, endpoint, budget, None if is_scoring else turns)
         application.router.add_route(
             endpoint.method, endpoint.path, handler, expect_handler=defer_continue
         )

@@ -20,6 +20,7 @@ from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
 from refbank.server.api.pacing import Deadline, SlowTransferError, write_paced
+from refbank.server.api.upload_queue import UploadQueue
 from refbank.system.sockets import set_optional_option
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -27,6 +28,7 @@ T = TypeVar("T")
 
 CREDENTIAL_KEY = web.RequestKey("credential", Credential)
 RESERVATION_KEY = web.RequestKey("reservation", Reservation)  # absent between nodes
+UPLOAD_QUEUE_KEY = web.AppKey("upload_queue", UploadQueue)
 BINARY_TYPE = "application/octet-stream"
 _MAX_INLINE_BYTES = 2**21  # converting a larger array would delay the event loop
 _MAX_UNSENT_BYTES = 2**17  # in the kernel; the minimum rate sends them within MAX_LAG_SECONDS

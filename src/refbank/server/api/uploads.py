@@ -30,6 +30,7 @@ from refbank.server.api.requests import (
     BINARY_TYPE,
     CREDENTIAL_KEY,
     RESERVATION_KEY,
+    UPLOAD_QUEUE_KEY,
     check_body_size,
     create_json_response,
     parse_parameters,
@@ -43,6 +44,7 @@ from refbank.server.node import Node
 
 MAX_UPLOAD_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
 PIECES_PATH = PART_TYPE + "/upload-pieces"
+QUEUED_PATHS = (PART_TYPE + "/contributions", PART_TYPE + "/admission")
 _STAGED_PATH = "/internal/staged-upload"
 _STALL_SECONDS = 60.0  # A piece holds no memory, so it needs no minimum rate.
 
@@ -123,23 +125,32 @@ class UploadApi:
 
     @contextlib.asynccontextmanager
     async def open_body(self, request: web.Request) -> AsyncIterator[memoryview]:
-        """Yield the request's body, or the staged bytes that it names.
-
-        Those are released afterwards, unless the request is abandoned or may be retried.
-        """
+        """Yield the request's body, or the staged bytes that it names, once it has a slot."""
         query = parse_parameters(request.query, UploadQuery)
-        if query.upload_id is None:
-            yield await read_body(request, MAX_UPLOAD_BYTES)
-            return
+        credential_id = request[CREDENTIAL_KEY].credential_id
+        async with contextlib.AsyncExitStack() as stack:
+            if query.upload_id is None:
+                body = await read_body(request, MAX_UPLOAD_BYTES)
+            else:
+                key = (credential_id, query.upload_id)
+                body = await stack.enter_async_context(
+                    self._open_staged_body(request, key, self._find_other_holder(query.holder_url))
+                )
+            async with request.app[UPLOAD_QUEUE_KEY].hold_slot(credential_id):
+                yield body
+
+    @contextlib.asynccontextmanager
+    async def _open_staged_body(
+        self, request: web.Request, key: UploadKey, holder: Member | None
+    ) -> AsyncIterator[memoryview]:
+        """The bytes are released afterwards, unless the request is abandoned or may be retried."""
         check_body_size(request, 0)
-        size_bytes = _check_upload_size(query.upload_id)
-        key = (request[CREDENTIAL_KEY].credential_id, query.upload_id)
-        holder, upload = self._find_other_holder(query.holder_url), self._uploads.get_upload(key)
+        size_bytes, upload = _check_upload_size(key[1]), self._uploads.get_upload(key)
         if holder is not None or (upload is not None and upload.received_bytes == size_bytes):
             await request[RESERVATION_KEY].reserve_bytes(size_bytes)
         body = await self._read_upload(key, holder)
         try:
-            if await asyncio.to_thread(compute_upload_id, [body]) != query.upload_id:
+            if await asyncio.to_thread(compute_upload_id, [body]) != key[1]:
                 raise InvalidInputError(f"the staged bytes differ from upload_id={key[1]}")
             yield body
         except Exception as error:

@@ -40,6 +40,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, then the parameters
     "BIO_push": (c_void_p, c_void_p, c_void_p),
     "BIO_read": (c_int, c_void_p, c_void_p, c_int),
     "BIO_write": (c_int, c_void_p, c_char_p, c_int),
+    "BIO_ctrl": (c_long, c_void_p, c_int, c_long, c_void_p),
     "BIO_test_flags": (c_int, c_void_p, c_int),
     "BIO_ssl_shutdown": (None, c_void_p),
     "BIO_free_all": (None, c_void_p),
@@ -49,7 +50,7 @@ _MAX_SHORT_BYTES = 2**15  # Exchanging the GIL would take longer than such a rea
 # Constants of ssl.h and bio.h.
 _SSL_CTRL_MODE, _SSL_CTRL_SET_READ_AHEAD, _SSL_CTRL_SET_MIN_PROTO_VERSION = 33, 41, 123
 _SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER, _SSL_MODE_RELEASE_BUFFERS = 0x2, 0x10
-_SSL_FILETYPE_PEM, _BIO_FLAGS_SHOULD_RETRY = 1, 0x8
+_SSL_FILETYPE_PEM, _BIO_FLAGS_SHOULD_RETRY, _BIO_C_DO_STATE_MACHINE = 1, 0x8, 101
 _READ_AHEAD_BYTES = 2**16  # saves all but one of eight system calls
 
 logger = logging.getLogger(__name__)
@@ -65,8 +66,6 @@ class _Library:
 
 
 class _OpenSslStream(Stream):
-    """The first reads carry out the handshake."""
-
     def __init__(self, library: Any, context: int, connection: socket.socket) -> None:
         super().__init__(connection)
         self._library, self._has_failed = library, False
@@ -93,6 +92,12 @@ class _OpenSslStream(Stream):
     def _raise_if_failed(self) -> None:
         if self._has_failed:
             raise ConnectionResetError("the TLS session was closed or is invalid")
+
+    def continue_handshake(self) -> bool:
+        result = self._library.BIO_ctrl_without_gil(self._writer, _BIO_C_DO_STATE_MACHINE, 0, None)
+        self._check_result(self._writer, is_complete := bool(result > 0))
+        self._raise_if_failed()
+        return is_complete
 
     def prepare_read(self, buffer: memoryview) -> NativeRead:
         self._raise_if_failed()

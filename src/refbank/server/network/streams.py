@@ -28,6 +28,10 @@ class Stream:
         self.socket, self.unsent_bytes = connection, 0
         self._output: deque[bytes] = deque()
 
+    def continue_handshake(self) -> bool:
+        """Return whether it is complete. If not, wait for the socket before the next call."""
+        return True
+
     def read_into(self, buffer: memoryview) -> int:
         """Return the number of bytes read. Raise ConnectionError at the end of the stream.
 
@@ -84,6 +88,13 @@ class PythonTlsStream(Stream):
         super().__init__(
             context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
         )
+
+    def continue_handshake(self) -> bool:
+        try:
+            cast(ssl.SSLSocket, self.socket).do_handshake()
+        except ssl.SSLWantReadError:
+            return False
+        return True
 
     def read_into(self, buffer: memoryview) -> int:
         size = count = super().read_into(buffer)

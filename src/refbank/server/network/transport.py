@@ -6,10 +6,13 @@ import asyncio
 import contextlib
 import logging
 import socket
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from refbank.server.network.handshakes import HandshakeQueue
 from refbank.server.network.streams import Stream
+from refbank.system.sockets import set_optional_option
 
 _HIGH_WATER_BYTES, _LOW_WATER_BYTES = 2**16, 2**14
 _ACCEPT_COUNT = 64  # in one iteration of the event loop
@@ -22,10 +25,12 @@ logger = logging.getLogger(__name__)
 
 
 class StreamTransport(asyncio.Transport):
-    def __init__(self, stream: Stream, protocol: asyncio.Protocol, peer_address: object) -> None:
+    def __init__(
+        self, stream: Stream, protocol: asyncio.Protocol, peer_address: object, accepted_at: float
+    ) -> None:
         connection = stream.socket
         extra = {"socket": connection, "sockname": connection.getsockname()}
-        super().__init__(extra | {"peername": peer_address})
+        super().__init__(extra | {"peername": peer_address, "accepted_at": accepted_at})
         self._loop, self._descriptor = asyncio.get_running_loop(), connection.fileno()
         self._stream: Stream | None = stream
         self._protocol = protocol
@@ -141,20 +146,30 @@ class StreamTransport(asyncio.Transport):
 @contextlib.contextmanager
 def accept_connections(
     listener: socket.socket,
-    create_stream: Callable[[socket.socket], Stream],
+    create_tls_stream: Callable[[socket.socket], Stream] | None,
     create_protocol: Callable[[], Any],
 ) -> Iterator[None]:
     """Connections that arrive after this context wait in the backlog of `listener`."""
     loop, descriptor = asyncio.get_running_loop(), listener.fileno()
     retry: asyncio.TimerHandle | None = None
+    handshakes = HandshakeQueue(create_tls_stream) if create_tls_stream else None
+    openings: set[asyncio.Task[None]] = set()
+
+    async def open_transport(connection: socket.socket, address: object) -> None:
+        stream, accepted_at = Stream(connection), time.monotonic()
+        with contextlib.suppress(OSError):
+            if handshakes is not None:
+                stream = await handshakes.open_stream(connection, accepted_at)
+            try:
+                StreamTransport(stream, create_protocol(), address, accepted_at)
+            except OSError:
+                stream.close()
 
     def start_transport(connection: socket.socket, address: object) -> None:
-        try:
-            connection.setblocking(False)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            StreamTransport(create_stream(connection), create_protocol(), address)
-        except OSError:
-            connection.close()
+        connection.setblocking(False)
+        set_optional_option(connection, "TCP_NODELAY", 1)
+        openings.add(opening := loop.create_task(open_transport(connection, address)))
+        opening.add_done_callback(openings.discard)
 
     def accept_waiting_connections() -> None:
         nonlocal retry
@@ -178,3 +193,7 @@ def accept_connections(
         loop.remove_reader(descriptor)
         if retry is not None:
             retry.cancel()
+        for opening in openings:
+            opening.cancel()
+        if handshakes is not None:
+            handshakes.close()

@@ -23,6 +23,7 @@ import psutil
 from aged_history import PART_TYPE, write_aged_backup
 
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 
 VERSION_COUNT = 30
 MAX_LOOSE_COUNT = 2600
@@ -37,7 +38,7 @@ def run_command(cluster, *arguments):
 
 
 def get_blob_directory(directory):
-    return directory / "part-types" / "p" / "blobs"
+    return find_part_type_directory(directory, "p") / "blobs"
 
 
 def load_loose_blobs(cluster, source):

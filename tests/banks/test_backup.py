@@ -5,13 +5,14 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.banks.backup import INDEX_NAME, lock_backup, open_backup_blobs, read_backup_index
-from refbank.banks.store import read_ledger_chunk
+from refbank.banks.backup import INDEX_NAME, lock_backup, read_backup_index
+from refbank.banks.store import open_blob_store, read_ledger_chunk
 from refbank.cli.main import main
 from refbank.client import restore
 from refbank.protocol.messages import PartTypeSettings
 from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 
 
 def create_vectors(sequence):
@@ -50,7 +51,7 @@ def test_a_restored_cluster_continues_above_every_version(
         first_receipt, _ = publish_vectors(client, 1)
         assert run_command(cluster, "backup", backup)[0] == 0
         assert "its own backup" in run_command(cluster, "restore", backup)[1]
-        blobs = open_backup_blobs(backup, "panel")
+        blobs = open_blob_store(find_part_type_directory(backup, "panel"))
         first = client.get_manifest("panel")
         path = blobs.get_path(read_ledger_chunk(blobs, first.ledger).entries[0].contribution.blob)
         first_inode = path.stat().st_ino

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from refbank import Station
-from refbank.banks.backup import list_entry_blobs, open_backup_blobs, read_backup_index
-from refbank.banks.store import read_ledger_chunk
+from refbank.banks.backup import list_entry_blobs, read_backup_index
+from refbank.banks.store import open_blob_store, read_ledger_chunk
 from refbank.cli import backup
 from refbank.client.restore import RestoreClient
 from refbank.concurrency import run_coroutine
@@ -18,6 +18,7 @@ from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 
 
 @pytest.fixture
@@ -151,7 +152,9 @@ def test_a_bank_with_skipped_vector_ids_is_recomputed_and_verified(
             cli.read_text("verify", "door", *options)
             cli.read_text("backup", "backup", *options)
             checkpoint_digest = client.get_manifest("door").checkpoint[-1]
-            open_backup_blobs(Path("backup"), "door").delete(checkpoint_digest)
+            open_blob_store(find_part_type_directory(Path("backup"), "door")).delete(
+                checkpoint_digest
+            )
 
 
 @pytest.mark.parametrize("keeps_id", [True, False])
@@ -237,7 +240,7 @@ def test_verify_reports_a_corrupt_copy_of_a_deleted_part_type(cli, old_cluster, 
     cli.read_text("backup", "backup")
     client.delete_part_type("door")
     cli.read_text("backup", "backup", "--verify")
-    blobs = open_backup_blobs(Path("backup"), "door")
+    blobs = open_blob_store(find_part_type_directory(Path("backup"), "door"))
     (entry,) = read_ledger_chunk(blobs, manifest.ledger).entries
     blobs.get_path(entry.contribution.blob).write_bytes(b"corrupt")
     expected = publish_part_type(client, "hood")

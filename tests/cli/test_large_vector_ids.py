@@ -9,6 +9,7 @@ from refbank.banks.compaction import needs_compaction
 from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 
@@ -59,7 +60,9 @@ def test_a_restored_bank_is_packed_compacted_and_replicated(cli):
             client.wait_until_retracted("door", record.receipt.contribution_id)
             for offset in range(record.receipt.row_count):
                 del rows_by_id[record.first_vector_id + offset]
-            blobs = BlobStore(cluster.get_data_directory(0) / "part-types" / "door" / "blobs")
+            blobs = BlobStore(
+                find_part_type_directory(cluster.get_data_directory(0), "door") / "blobs"
+            )
             wait_until(lambda: first.ledger not in blobs.list_digests())
             assert first.ledger in blobs
             cluster.stop_node(0)

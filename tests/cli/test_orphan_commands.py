@@ -8,6 +8,7 @@ from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import EntryCopies, read_all_copies
 from refbank.server.ledger.tail import get_contribution_id
 from refbank.testing import LocalCluster, NodeSpec
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(900)
@@ -188,7 +189,10 @@ def test_deleting_a_recreated_part_type_keeps_the_orphans(
     cli, cluster, create_rows, is_node_stopped, has_own_data
 ):
     receipt = lose_part_type(cli, cluster, create_rows(10, 0))
-    client, directory = cluster.create_client(), cluster.get_data_directory(2) / "part-types/hood"
+    client, directory = (
+        cluster.create_client(),
+        find_part_type_directory(cluster.get_data_directory(2), "hood"),
+    )
     if not is_node_stopped:
         cluster.start_node(2)
         wait_until_listed(client, [receipt.contribution_id])

@@ -18,6 +18,7 @@ from refbank.server.ledger.tail import format_entry_keys
 from refbank.storage.metadata import Record
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 from refbank.vectors import compute_vectors_digest
 
@@ -191,7 +192,7 @@ def test_a_corrupt_tail_entry_in_sqlite_does_not_replace_its_copy(cli, create_ro
             sequence=2,
             digest=digest,
         )
-        directory = cluster.get_data_directory(0) / "part-types/door"
+        directory = find_part_type_directory(cluster.get_data_directory(0), "door")
         blob = PartTypeStore(directory).write_contribution(rows)
         entry = Contribution(receipt=receipt, blob=blob, residual_radius=0.0)
         EntryCopies(directory).write_entries([entry])

@@ -8,13 +8,14 @@ import numpy as np
 import pytest
 
 from refbank import Client
-from refbank.banks.backup import open_backup_blobs, read_backup_index, write_backup_index
+from refbank.banks.backup import read_backup_index, write_backup_index
 from refbank.banks.segments import read_segment, write_segment
-from refbank.banks.store import read_ledger_chunk, read_manifest
+from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
 from refbank.errors import NotFoundError
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.withdrawals import RowSelection
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 
 # Keeps a node from merging while the marker exists.
 SITE_MODULE = """
@@ -95,7 +96,10 @@ def test_withdrawals_of_a_lost_contribution_survive_two_restores(
 
 def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
     cli.read_text("backup", directory := Path("backup"))
-    index, blobs = read_backup_index(directory), open_backup_blobs(directory, "door")
+    index, blobs = (
+        read_backup_index(directory),
+        open_blob_store(find_part_type_directory(directory, "door")),
+    )
     head, replace = read_manifest(blobs, index.entries[0].digest), msgspec.structs.replace
     arrays = read_segment(blobs, head.shards[0].base, "shard-base")
     arrays["codes"] = np.full_like(arrays["codes"], 0x4F)
@@ -114,7 +118,10 @@ def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
 def test_a_corrupt_blob_is_refused_before_any_change(cli, client):
     client.create_part_type("hood")
     cli.read_text("backup", directory := Path("backup"))
-    blobs, head = open_backup_blobs(directory, "door"), client.get_manifest("door")
+    blobs, head = (
+        open_blob_store(find_part_type_directory(directory, "door")),
+        client.get_manifest("door"),
+    )
     (entry,) = read_ledger_chunk(blobs, client.get_manifest("door", 1).ledger).entries
     with LocalCluster("new", 1) as cluster:
         arguments = ("restore", directory, "-c", cluster.client_config_path)

@@ -17,6 +17,7 @@ from refbank.protocol.manifests import list_replica_blobs
 from refbank.server.cluster.distribution_tree import list_plant_nodes
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -59,7 +60,7 @@ class Bank:
 
     def open_blobs(self, index):
         return BlobStore(
-            self.cluster.get_data_directory(index) / "part-types" / self.name / "blobs"
+            find_part_type_directory(self.cluster.get_data_directory(index), self.name) / "blobs"
         )
 
     def measure_bytes(self):

@@ -5,6 +5,7 @@ import pytest
 
 from refbank.banks.store import open_blob_store
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(900)
@@ -20,7 +21,7 @@ def publish_vectors(client):
 
 
 def open_blobs(cluster, index):
-    return open_blob_store(cluster.get_data_directory(index) / "part-types" / "a")
+    return open_blob_store(find_part_type_directory(cluster.get_data_directory(index), "a"))
 
 
 def test_removal_does_not_leave_only_a_corrupt_copy(tmp_path):

@@ -22,6 +22,7 @@ from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import read_all_copies
 from refbank.server.cluster.catalog import Catalog
 from refbank.testing import LocalCluster, NodeSpec, waiting
+from refbank.testing.directories import find_part_type_directory
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -236,7 +237,7 @@ def test_recovery_checks_the_blobs_of_another_storage_group(open_cluster, tmp_pa
             (tmp_path / "no-merges").unlink()
             client.wait_until_published(receipt, **LIMIT)
         cluster.kill_node(0)
-        (directory / "part-types" / "a" / "blobs" / entry.blob).unlink()
+        (find_part_type_directory(directory, "a") / "blobs" / entry.blob).unlink()
         if is_published:
             recover_cluster(cluster, 0, expected_error=f"no reachable node has blob {entry.blob}")
         else:
@@ -348,7 +349,7 @@ def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
         delete_store(cluster)
         directory = cluster.get_data_directory(0)
         blob = read_all_copies(directory).entries["a"][0].blob
-        (directory / "part-types" / "a" / "blobs" / blob).write_bytes(b"corrupt")
+        (find_part_type_directory(directory, "a") / "blobs" / blob).write_bytes(b"corrupt")
         for index in (1, 2):
             shutil.rmtree(cluster.get_data_directory(index))
 
@@ -401,7 +402,7 @@ def test_returning_node_keeps_and_reports_what_the_cluster_lacks(open_cluster, t
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
             assert b'refbank_problem{kind="orphaned_data",subject="a"} 1' in response.read()
         # Garbage collection has run after these versions once it has deleted an unused blob.
-        blob_directory = cluster.get_data_directory(2) / "part-types" / "a" / "blobs"
+        blob_directory = find_part_type_directory(cluster.get_data_directory(2), "a") / "blobs"
         (garbage_path := blob_directory / ("0" * 64)).touch()
         seeds = [2, 30]
         while garbage_path.exists():

@@ -11,6 +11,7 @@ from refbank.client import version_source
 from refbank.protocol.manifests import decode_manifest, list_replica_blobs
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.storage.blobs import BlobStore
+from refbank.testing.directories import find_part_type_directory
 
 PATH = "/v1/part-types/published/replica"
 
@@ -55,7 +56,9 @@ def test_only_the_blobs_of_a_replica_are_served(
 ):
     manifest = admin_client.get_manifest("published")
     offered = [*list_replica_blobs(manifest), manifest.row_changes]
-    stored = BlobStore(shared_cluster.get_data_directory(0) / "part-types/published/blobs")
+    stored = BlobStore(
+        find_part_type_directory(shared_cluster.get_data_directory(0), "published") / "blobs"
+    )
     others = set(stored.list_digests()) - set(offered)
     assert len(others) >= 3  # the contribution, the ledger chunk and the checkpoint
     for digest in others:

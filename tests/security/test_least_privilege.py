@@ -20,7 +20,7 @@ from refbank.protocol.credentials import (
     sign_token,
 )
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
-from refbank.protocol.part_type_ids import create_part_type_id, ends_access
+from refbank.protocol.part_type_ids import create_part_type_id, is_access_ended
 from refbank.protocol.scores import ScoreQuery, ShardRequest
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import request_shard_scores
@@ -105,16 +105,19 @@ def test_a_credential_ends_with_its_deleted_part_type(
     ids=["successor", "undeleted predecessor", "deletion by release 0.4.0"],
 )
 def test_generations_whose_access_a_deletion_ends(ends_credentials, current_generation, expected):
-    tombstone = SimpleNamespace(
-        name="a", part_type_id=create_part_type_id("a", 2), ends_credentials=ends_credentials
-    )
+    tombstones = [
+        SimpleNamespace(name="a", part_type_id=create_part_type_id("a", i), ends_credentials=ends)
+        for i, ends in [(1, False), (2, ends_credentials)][current_generation == 1 :]
+    ]
     current = SimpleNamespace(name="a", part_type_id=create_part_type_id("a", current_generation))
-    assert [issued for issued in (1, 2, 3) if ends_access(tombstone, issued, current)] == expected
+    credentials = {
+        i: SimpleNamespace(part_types=("a",), generations=(i,), id_digits=()) for i in (1, 2, 3)
+    }
+    assert [
+        i for i, c in credentials.items() if is_access_ended(c, "a", current, tombstones)
+    ] == expected
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no record of the first part type's deletion remains"
-)
 def test_a_token_for_a_lost_first_part_type_does_not_reach_the_second(tmp_path):
     """A restore lacks the first one, and the second is created again with its ID."""
     catalog, credential = (

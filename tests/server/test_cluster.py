@@ -12,6 +12,7 @@ from refbank.protocol.messages import PartTypeSettings
 from refbank.scoring.remote import scorer
 from refbank.system.clock import read_uptime_seconds
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 DIMENSION = 24
@@ -221,7 +222,7 @@ def test_scrubber_restores_a_corrupt_and_a_missing_blob(tmp_path):
         client = cluster.create_client()
         client.create_part_type("p", dimension=DIMENSION, capacity=300)
         manifest = client.get_manifest("p", publish_vectors(client, "p", 1))
-        directory = cluster.get_data_directory(0) / "part-types" / "p" / "blobs"
+        directory = find_part_type_directory(cluster.get_data_directory(0), "p") / "blobs"
         paths = [directory / manifest.ledger, directory / manifest.row_changes]
         wait_until(lambda: all(path.exists() for path in paths))
         originals = [path.read_bytes() for path in paths]

@@ -14,6 +14,7 @@ from refbank.banks.verify import verify_version
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.storage.blobs import MissingBlobError
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(900)
@@ -47,7 +48,9 @@ class Bank:
         assert self.list_bases(manifest) == self.first_bases
 
     def open_store(self, node_index):
-        return PartTypeStore(self.cluster.get_data_directory(node_index) / "part-types" / self.name)
+        return PartTypeStore(
+            find_part_type_directory(self.cluster.get_data_directory(node_index), self.name)
+        )
 
     def list_prepared_bases(self, node_index):
         blobs, digests = self.open_store(node_index).blobs, set()

@@ -12,6 +12,7 @@ from refbank.banks import disk_space
 from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE, Packer
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 
@@ -71,7 +72,7 @@ def run_command(cluster, *arguments):
 
 
 def open_blobs(directory):
-    return BlobStore(directory / "part-types" / "door" / "blobs")
+    return BlobStore(find_part_type_directory(directory, "door") / "blobs")
 
 
 def test_a_refill_a_backup_and_a_restore_copy_whole_packs(tmp_path, create_rows):

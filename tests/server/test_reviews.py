@@ -17,6 +17,7 @@ from refbank.protocol.reviews import MAX_BATCH_ID_COUNT
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, RowSelection
 from refbank.server.ledger.ingest_decision import MAX_HELD_COUNT_PER_STATION
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 SEEDS = itertools.count(100)
@@ -54,7 +55,7 @@ class Bank:
         return [held.contribution_id for held in self.client.list_held_contributions(self.name)]
 
     def get_blob_directory(self, index):
-        return self.cluster.get_data_directory(index) / "part-types" / self.name / "blobs"
+        return find_part_type_directory(self.cluster.get_data_directory(index), self.name) / "blobs"
 
     def list_held_blobs(self, indices=range(3)):
         paths = []

@@ -14,6 +14,7 @@ from blake3 import blake3
 from refbank import Client
 from refbank.errors import ConflictError
 from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 
@@ -75,7 +76,9 @@ def test_member_changes_keep_a_writable_majority(cluster):
 
 def test_a_gateway_serves_a_router_that_it_cannot_store(cluster):
     digest = cluster.create_client().get_manifest("door").router
-    (cluster.get_data_directory(2) / "part-types/door/blobs" / digest).unlink(missing_ok=True)
+    (find_part_type_directory(cluster.get_data_directory(2), "door") / "blobs" / digest).unlink(
+        missing_ok=True
+    )
     assert fetch_router_digest(cluster, 1) == digest
 
 
@@ -92,9 +95,13 @@ def test_a_gateway_serves_the_router_of_a_version_that_it_cannot_index(cluster):
 
 
 def test_a_gateway_serves_the_versions_of_a_part_type_whose_directory_it_cannot_create(cluster):
-    (cluster.get_data_directory(2) / "part-types/hood").touch()  # RLIMIT_FSIZE permits mkdir.
+    part_type_id = "hood@1-0123abcd"
+    # RLIMIT_FSIZE permits mkdir.
+    (cluster.get_data_directory(2) / f"part-types/{part_type_id}").touch()
     with Client(cluster.endpoints[2:], cluster.admin_token) as client:
-        cluster.create_client().create_part_type("hood", 16, 200)
+        cluster.create_client().create_part_type(
+            "hood", 16, 200, is_restored=True, restored_id=part_type_id
+        )
         receipt = client.submit_contribution("hood", np.eye(16), station_id="s", sequence=1)
         assert client.wait_until_published(receipt) == 1
         assert [record.receipt for record in client.list_contributions("hood", 1)] == [receipt]

@@ -18,7 +18,7 @@ from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.ledger import PendingRemovals, Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
-from refbank.protocol.part_type_ids import parse_generation
+from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, encode_digests
 from refbank.system.files import (
@@ -71,7 +71,8 @@ def undelete_entries(
     for name in dict.fromkeys(skipped_names):
         if entries.pop(name, None) is None:
             raise InvalidInputError(f"the backup has no part_type={name!r}")
-    for part_type_id in dict.fromkeys(part_type_ids):
+    part_type_ids = dict.fromkeys(resolve_first_id(item, deleted) for item in part_type_ids)
+    for part_type_id in part_type_ids:
         if (entry := deleted.get(part_type_id)) is None:
             raise InvalidInputError(
                 f"the backup has no deleted part_type_id={part_type_id!r}, only {sorted(deleted)}"

@@ -20,7 +20,7 @@ from refbank.errors import NotFoundError
 from refbank.protocol.ledger import is_contribution_id
 from refbank.protocol.messages import ClusterStatus
 from refbank.protocol.orphans import Orphan
-from refbank.protocol.part_type_ids import get_part_type_name
+from refbank.protocol.part_type_ids import get_part_type_name, resolve_first_id
 
 _BATCH_SIZE = 500  # IDs in one request
 
@@ -76,9 +76,13 @@ def _check_storage_nodes(client: Client, description: str) -> None:
 
 def _select_batches(
     client: Client, part_type: str, contribution_ids: list[str] | None, *, is_restore: bool
-) -> list[list[str]]:
-    """Skip what an earlier run of the same command can have handled, and refuse other IDs."""
+) -> list[tuple[str, list[str]]]:
+    """Skip what an earlier run of the same command can have handled, and refuse other IDs.
+
+    Each batch starts with its part type as listed. A name also selects its lost first part type.
+    """
     orphans, name = client.list_orphans(), get_part_type_name(part_type)
+    part_type = resolve_first_id(part_type, (item.part_type for item in orphans))
     if is_restore:
         client.get_part_type(name, from_quorum=True)  # raises if it does not exist
     ids = [item.contribution_id for item in orphans if item.part_type == part_type]
@@ -99,7 +103,9 @@ def _select_batches(
         _check_storage_nodes(client, description)
         typer.echo(f"note: {description}", err=True)
     ids = [key for key in contribution_ids or ids if key not in absent_ids]
-    return [ids[start : start + _BATCH_SIZE] for start in range(0, len(ids), _BATCH_SIZE)]
+    return [
+        (part_type, ids[start : start + _BATCH_SIZE]) for start in range(0, len(ids), _BATCH_SIZE)
+    ]
 
 
 @application.command("list")
@@ -121,7 +127,7 @@ def restore_orphans(
     """Put orphans back into the ledger, with their original receipts and their retractions."""
     with open_client(config) as client:
         batches = _select_batches(client, part_type, contribution_ids, is_restore=True)
-        orphans = [item for ids in batches for item in client.restore_orphans(part_type, ids)]
+        orphans = [item for batch in batches for item in client.restore_orphans(*batch)]
     _print_orphans(orphans, as_json)
 
 
@@ -137,7 +143,8 @@ def discard_orphans(
     with open_client(config) as client:
         batches = _select_batches(client, part_type, contribution_ids, is_restore=False)
         if batches and not yes:
-            question = f"Delete {sum(map(len, batches))} acknowledged orphans for good?"
+            orphan_count = sum(len(ids) for _, ids in batches)
+            question = f"Delete {orphan_count} acknowledged orphans for good?"
             typer.confirm(question, abort=True, err=True)
-        orphans = [item for ids in batches for item in client.discard_orphans(part_type, ids)]
+        orphans = [item for batch in batches for item in client.discard_orphans(*batch)]
     _print_orphans(orphans, as_json)

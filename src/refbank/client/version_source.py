@@ -30,6 +30,7 @@ from refbank.protocol.heads import InvalidHeadError, read_head_key, read_stateme
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.node_health import Probe
+from refbank.protocol.part_type_ids import matches_id
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, HeadResponse
 from refbank.protocol.transport import ForeignNodeError, NodeUnreachableError
 from refbank.quorum import is_majority
@@ -146,7 +147,7 @@ class ClusterVersionSource:
             if (
                 (signed.part_type, signed.version, signed.digest)
                 != (head.part_type, head.version, head.digest)
-                or signed.part_type.part_type_id != (self._get_part_type_id() or self._part_type)
+                or not matches_id(signed.part_type, self._get_part_type_id())
                 or cluster is None
                 or not cluster.includes_state(get_cluster_id(signed.cluster))
             ):

@@ -42,6 +42,7 @@ class Claims(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     part_types: tuple[str, ...] | None = None
     may_replicate: bool = False
     generations: tuple[int, ...] = ()
+    id_digits: tuple[str | None, ...] = ()
     holder_key: str | None = None  # of a node's token; see node_tokens.py
     scoring_url_digests: tuple[str, ...] = ()  # of endpoints that get only the scoring token
 
@@ -143,6 +144,7 @@ def sign_token(
         part_types=credential.part_types,
         may_replicate=credential.may_replicate,
         generations=credential.generations,
+        id_digits=credential.id_digits,
     )
     encoded = base64.urlsafe_b64encode(msgspec.json.encode(claims)).decode().rstrip("=")
     signed = f"{_format_prefix(_FORMAT, credential)}~{encoded}"
@@ -184,7 +186,7 @@ def _parse_token(token: str) -> tuple[Credential, Claims | None]:
             encoded = base64.urlsafe_b64decode(rest.partition(".")[0] + "==")
             claims = msgspec.json.decode(encoded, type=Claims)
             fields |= {"part_types": claims.part_types, "may_replicate": claims.may_replicate}
-            fields["generations"] = claims.generations
+            fields |= {"generations": claims.generations, "id_digits": claims.id_digits}
         return msgspec.convert(fields | {"credential_id": credential_id}, Credential), claims
     except (ValueError, RecursionError, msgspec.MsgspecError) as error:
         raise AuthenticationError(INVALID_TOKEN_MESSAGE) from error

@@ -58,7 +58,7 @@ class PartType(msgspec.Struct, frozen=True, kw_only=True):
     shard_count: int
     group: str  # storage group
     settings: PartTypeSettings = PartTypeSettings()
-    part_type_id: str = ""  # the name, unless an earlier part type had it; see part_type_ids.py
+    part_type_id: str = ""  # see part_type_ids.py
     first_version: int = 1  # its versions have at least this number
     is_retired: bool = False
 
@@ -160,6 +160,8 @@ class Credential(msgspec.Struct, frozen=True, kw_only=True):
     may_replicate: bool = False  # it may hold replicas of their banks, as any administrator may
     # For each of `part_types`, the generation of that name at its issue. Empty if all were 1.
     generations: tuple[int, ...] = ()
+    # Likewise, the digits of its ID, or None if it did not exist yet. Empty before release 0.6.0.
+    id_digits: tuple[str | None, ...] = ()
 
 
 class IssuedCredential(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,42 +1,49 @@
 """Part type IDs, which tell the part types of one name apart. No I/O.
 
-The first part type of a name has that name as its ID. After a deletion, the next one is
-`NAME@GENERATION-RANDOM`; the random digits differ even if a restore repeats a generation. A
-request without an ID means the first one, so a caller that knows no IDs never reaches a later one.
+An ID is `NAME@GENERATION-DIGITS`. The generation counts the name's deletions, from 1. The digits
+are random, so an ID does not recur even if a restore has lost a part type or its deletion.
+Before feature level 3, a name's first part type has the name as its ID.
+
+A request without an ID reaches only generation 1, so a caller that knows no IDs never reaches the
+successor of a deleted part type.
 """
 
 from __future__ import annotations
 
 import re
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.messages import Credential, PartType, Tombstone
 
-_SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-[0-9a-f]{8}")
+_SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-([0-9a-f]{8})")
 
 
 def create_part_type_id(name: str, generation: int) -> str:
-    return name if generation == 1 else f"{name}@{generation}-{secrets.token_hex(4)}"
+    return f"{name}@{generation}-{secrets.token_hex(4)}"
 
 
 def get_part_type_name(part_type_id: str) -> str:
     return _SUFFIX_PATTERN.sub("", part_type_id)
 
 
-def parse_generation(name: str, part_type_id: str) -> int:
-    """Raise InvalidInputError unless `part_type_id` is an ID for `name`."""
+def split_part_type_id(name: str, part_type_id: str) -> tuple[int, str]:
+    """Return the generation and the digits. Raise InvalidInputError for an ID of another name."""
     if part_type_id == name:
-        return 1
+        return 1, ""
     match = _SUFFIX_PATTERN.fullmatch(part_type_id, len(name))
     if match is None or not part_type_id.startswith(name):
         raise InvalidInputError(
             f"part_type_id={part_type_id!r:.100} is not an ID of part_type={name!r}"
         )
-    return int(match[1])
+    return int(match[1]), match[2]
+
+
+def parse_generation(name: str, part_type_id: str) -> int:
+    return split_part_type_id(name, part_type_id)[0]
 
 
 def compute_current_generation(tombstones: Iterable[Tombstone]) -> int:
@@ -44,9 +51,14 @@ def compute_current_generation(tombstones: Iterable[Tombstone]) -> int:
     return 1 + max((parse_generation(t.name, t.part_type_id) for t in tombstones), default=0)
 
 
-def get_issued_generation(credential: Credential, name: str) -> int:
-    pairs = zip(credential.part_types or (), credential.generations, strict=False)
-    return dict(pairs).get(name, 1)
+def resolve_first_id(value: str, part_type_ids: Iterable[str]) -> str:
+    """If `value` is a name with one ID of generation 1 in `part_type_ids`, return that ID."""
+    candidates = {
+        item
+        for item in part_type_ids
+        if get_part_type_name(item) == value and parse_generation(value, item) == 1
+    }
+    return candidates.pop() if len(candidates) == 1 else value
 
 
 def round_deletion_time(unix_seconds: float) -> float:
@@ -61,21 +73,13 @@ def infer_ends_credentials(tombstone: Tombstone) -> Tombstone:
     return msgspec.structs.replace(tombstone, ends_credentials=True)
 
 
-def ends_access(tombstone: Tombstone, issued_generation: int, current: PartType | None) -> bool:
-    """Return whether the deletion keeps a credential from the name's `current` part type.
-
-    After `restore --undelete`, that can be an earlier one than the tombstone's.
-    """
-    generation = parse_generation(tombstone.name, tombstone.part_type_id)
-    is_undeleted = current is not None and is_later_id(current, tombstone.part_type_id)
-    return tombstone.ends_credentials and (
-        issued_generation == generation or (issued_generation < generation and not is_undeleted)
-    )
+# Requests
 
 
-def encode_part_type_id(name: str, part_type_id: str) -> str | None:
-    """Omit a first ID from a request, since nodes of release 0.3.0 refuse the parameter."""
-    return None if part_type_id == name else part_type_id
+def matches_id(part_type: PartType, part_type_id: str | None) -> bool:
+    if part_type_id is None:
+        return parse_generation(part_type.name, part_type.part_type_id) == 1
+    return part_type_id == part_type.part_type_id
 
 
 def is_later_id(part_type: PartType, part_type_id: str | None) -> bool:
@@ -91,31 +95,37 @@ def is_lost_id(part_type: PartType, part_type_id: str) -> bool:
     return part_type_id != current_id and not is_earlier
 
 
+def encode_part_type_id(name: str, part_type_id: str) -> str | None:
+    """Omit a first ID from a request, since nodes of release 0.3.0 refuse the parameter."""
+    return None if part_type_id == name else part_type_id
+
+
 def create_replacement_error(part_type: PartType, part_type_id: str | None) -> NotFoundError:
     name, current_id = part_type.name, part_type.part_type_id
     if part_type_id is None:
         return NotFoundError(
             f"the first part_type={name!r} was deleted, and the name now belongs to another part "
             f"type. A caller that is meant to use it passes part_type_id={current_id}; a Station "
-            "needs release 0.4.0 and a new state_directory",
+            "needs a new state_directory",
             max_deleted_version=part_type.first_version - 1,
         )
     advice = (
-        ". If a restore or a recovery has lost the former, open the Station once with "
-        "adopt_cluster_id instead, and it resends its contributions"
+        ". If a restore or a recovery has lost the former, `refbank status` gives the command "
+        "that creates it again, and the Station then resends its contributions"
     )
-    is_lost = is_lost_id(part_type, part_type_id)
     return NotFoundError(
         f"part_type_id={part_type_id!r} was deleted or lost, and the name {name!r} now belongs to "
         f"part_type_id={current_id!r}. A Station that is meant to use it needs a new "
-        "state_directory" + advice * is_lost,
-        max_deleted_version=None if is_lost else part_type.first_version - 1,
+        "state_directory" + advice * is_lost_id(part_type, part_type_id),
+        max_deleted_version=None
+        if is_lost_id(part_type, part_type_id)
+        else part_type.first_version - 1,
     )
 
 
 def check_part_type_id(part_type: PartType, part_type_id: str | None) -> None:
     """Check a request against a node's copy of `part_type`, which may be outdated."""
-    if (part_type_id or part_type.name) == part_type.part_type_id:
+    if matches_id(part_type, part_type_id):
         return
     if is_later_id(part_type, part_type_id):
         raise UnavailableError(f"this node does not know part_type_id={part_type_id!r} yet")
@@ -128,3 +138,60 @@ def check_not_retired(part_type: PartType) -> None:
             f"part_type={part_type.name!r} is retired, so it takes no uploads and gives no scores; "
             "`refbank part-type reactivate` undoes that"
         )
+
+
+# Credentials. `current` and `tombstones` are those of the name in one catalog.
+
+
+def get_issued_identity(credential: Credential, name: str) -> tuple[int, str | None]:
+    """Return the generation of `name` that `credential` was issued for, and its ID if named."""
+    if name not in (names := credential.part_types or ()):
+        return 1, None
+    index = names.index(name)
+    generation = credential.generations[index] if credential.generations else 1
+    digits = credential.id_digits[index] if credential.id_digits else None
+    if digits is None:
+        return generation, None
+    return generation, f"{name}@{generation}-{digits}" if digits else name
+
+
+def is_issued_for_unknown(
+    credential: Credential, name: str, current: PartType | None, tombstones: Sequence[Tombstone]
+) -> bool:
+    """Return whether the catalog lacks the credential's part type: it lags, or has lost that."""
+    generation, part_type_id = get_issued_identity(credential, name)
+    if part_type_id is not None:
+        is_current = current is not None and current.part_type_id == part_type_id
+        return not is_current and all(item.part_type_id != part_type_id for item in tombstones)
+    if generation == 1:
+        return False
+    if current is not None:
+        return generation > parse_generation(name, current.part_type_id)
+    return generation > compute_current_generation(tombstones)
+
+
+def is_access_ended(
+    credential: Credential, name: str, current: PartType | None, tombstones: Sequence[Tombstone]
+) -> bool:
+    """Return whether a deletion keeps `credential` from the `current` part type.
+
+    A generation that lacks a tombstone counts as deleted, since a restore has lost the record.
+    After `restore --undelete`, `current` can be earlier than a tombstone.
+    """
+    if credential.part_types is None:
+        return False
+    issued, part_type_id = get_issued_identity(credential, name)
+    if part_type_id is not None and all(item.part_type_id != part_type_id for item in tombstones):
+        return False
+    stop = (
+        parse_generation(name, current.part_type_id)
+        if current
+        else compute_current_generation(tombstones)
+    )
+    passed = [
+        (generation, item.ends_credentials)
+        for item in tombstones
+        if issued <= (generation := parse_generation(name, item.part_type_id)) <= max(issued, stop)
+    ]
+    recorded_count = len({generation for generation, _ in passed if generation < stop})
+    return recorded_count < stop - issued or any(is_ending for _, is_ending in passed)

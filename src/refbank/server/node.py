@@ -164,6 +164,7 @@ class Node:
         self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
         self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.host.list_problems)
+        self.reporter.add_problem_source(self.coordinator.lost_part_types.list_problems)
         self.reporter.add_problem_source(self.station_reports.list_problems)
         if self.rejoin is not None:
             self.reporter.add_problem_source(self.rejoin.list_etcd_problems)

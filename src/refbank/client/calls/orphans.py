@@ -8,7 +8,7 @@ from refbank.client.calls.base import BaseCalls, create_message
 from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.orphans import Orphan, OrphanRequest
-from refbank.protocol.part_type_ids import encode_part_type_id, get_part_type_name
+from refbank.protocol.part_type_ids import get_part_type_name
 
 
 class OrphanCalls(BaseCalls):
@@ -33,10 +33,8 @@ class OrphanCalls(BaseCalls):
     ) -> list[Orphan]:
         """`part_type` is as in `Orphan`: a name, or the ID of a lost part type."""
         name = get_part_type_name(part_type)
-        path, part_type_id = (
-            format_path(name, "orphans", action),
-            encode_part_type_id(name, part_type),
-        )
+        path = format_path(name, "orphans", action)
+        part_type_id = None if part_type == name else part_type
         message = create_message(
             OrphanRequest, contribution_ids=contribution_ids, part_type_id=part_type_id
         )

@@ -26,7 +26,6 @@ from refbank.protocol.messages import Route
 from refbank.protocol.node_health import PROBE_INTERVAL_SECONDS, Status
 from refbank.protocol.npy import encode_array
 from refbank.protocol.outages import OutageGuard
-from refbank.protocol.part_type_ids import encode_part_type_id
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut
@@ -200,9 +199,8 @@ class RemoteScorer:
             )
             await self._refresh_route()
             raise UnavailableError(f"the route of part_type_id={query.part_type_id!r} is unknown")
-        sent_id = encode_part_type_id(self._part_type, route_id)
         try:
-            sent_query = msgspec.structs.replace(query, part_type_id=sent_id)
+            sent_query = msgspec.structs.replace(query, part_type_id=route_id)
             return await self._score_on_route(patches, sent_query, excluded_ids, options)
         except (NotFoundError, InvalidInputError) as error:
             if query.part_type_id is None and await self._has_other_part_type(route_id):

@@ -25,7 +25,7 @@ class Connection(web.RequestHandler):
             auto_decompress=False,
             read_bufsize=2**20,
             max_line_size=16 * 1024,  # A percent-encoded `extractor_id` has up to 12,000 bytes.
-            max_field_size=9 * 1024,  # the Basic header of a token that names 64 part types
+            max_field_size=11 * 1024,  # the Basic header of a token that names 64 part types
         )
         self._registry = registry
         self._credential_id: str | None = None

@@ -13,6 +13,7 @@ from refbank.protocol.orphans import OrphanRequest
 from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.api.requests import create_json_response, parse_parameters, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.archive.archives import SHADOWED_ID_SUFFIX
 from refbank.server.archive.entry_copies import (
     ENTRY_COPIES_PATH,
     MISSING_BLOBS_PATH,
@@ -86,7 +87,9 @@ class OrphanApi:
 
     async def read_orphan_blob(self, request: web.Request) -> web.Response:
         part_type_id, digest = request.match_info["part_type_id"], request.match_info["digest"]
-        reading = self._orphans.read_own_blob(part_type_id, validate_digest(digest))
+        reading = self._orphans.read_own_blob(
+            part_type_id.removesuffix(SHADOWED_ID_SUFFIX), validate_digest(digest)
+        )
         return web.Response(body=await self._node.disk.watch_request(reading))
 
     async def list_missing_blobs(self, request: web.Request) -> web.Response:

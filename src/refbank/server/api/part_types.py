@@ -5,6 +5,7 @@ from __future__ import annotations
 import msgspec
 from aiohttp import web
 
+from refbank.errors import NotFoundError
 from refbank.protocol.credentials import may_access_part_type
 from refbank.protocol.messages import (
     GROUP_URLS_HEADER,
@@ -14,6 +15,7 @@ from refbank.protocol.messages import (
     PartTypeSettings,
     Tombstone,
 )
+from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_json_response,
@@ -94,7 +96,13 @@ class PartTypeApi:
         if query.part_type_id is None:
             part_type = await self._coordinator.find_part_type(name)
         else:
-            part_type = await self._coordinator.find_part_type_by_id(name, query.part_type_id)
+            try:
+                part_type = await self._coordinator.find_part_type_by_id(name, query.part_type_id)
+            except NotFoundError:
+                if request[CREDENTIAL_KEY].role != "reader":
+                    parse_generation(name, query.part_type_id)
+                    self._coordinator.lost_part_types.record_request(query.part_type_id)
+                raise
         response = create_json_response(part_type)
         group = self._node.catalog.list_group(part_type.group)
         response.headers[GROUP_URLS_HEADER] = " ".join(member.url for member in group)

@@ -27,6 +27,9 @@ from refbank.server.ledger.tail import Entry
 _SCRUB_IDLE_RATIO = 10
 _MAX_SCRUB_IDLE_SECONDS = 24 * 3600.0
 _MAX_VERIFICATION_AGE_SECONDS = 60.0
+# A lost ID that equals a name gets this suffix as an archive's name, while a part type with another
+# ID has that name. Otherwise the archive would follow that part type's ledger.
+SHADOWED_ID_SUFFIX = "@1-00000000"
 
 logger = logging.getLogger(__name__)
 
@@ -57,6 +60,8 @@ class Archives:
     async def open_directory(self, part_type_id: str) -> Archive:
         """Return the archive of `part_type_id`. If the catalog lacks it, the ID is its name."""
         name = self._get_names().get(part_type_id, part_type_id)
+        if part_type_id not in self._get_names() and name in self._coordinator.catalog.part_types:
+            name += SHADOWED_ID_SUFFIX
 
         def create_store() -> PartTypeStore:
             store = PartTypeStore(self._directory / part_type_id)

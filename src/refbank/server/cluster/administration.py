@@ -16,7 +16,7 @@ from refbank.protocol.messages import (
     IssuedCredential,
     Member,
 )
-from refbank.protocol.part_type_ids import compute_current_generation, parse_generation
+from refbank.protocol.part_type_ids import compute_current_generation, split_part_type_id
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, decode_part_type, decode_tombstones
 from refbank.server.cluster.coordinator import Coordinator
@@ -24,16 +24,19 @@ from refbank.server.keyring import Keyring, derive_scorer_credential
 from refbank.storage.metadata import Record
 
 
-async def _read_generations(coordinator: Coordinator, names: tuple[str, ...]) -> tuple[int, ...]:
-    """Return the generation of each name's part type, or of its next one."""
+async def _bind_part_types(coordinator: Coordinator, credential: Credential) -> Credential:
+    """Add the ID of each name's part type, or the generation of its next one."""
     records = (await coordinator.transact(reads=[keys.PART_TYPES, keys.TOMBSTONES])).records
-    generations = tuple(
-        parse_generation(name, part_type.part_type_id)
+    identities = [
+        split_part_type_id(name, part_type.part_type_id)
         if (part_type := decode_part_type(records, name))
-        else compute_current_generation(decode_tombstones(records, name))
-        for name in names
+        else (compute_current_generation(decode_tombstones(records, name)), None)
+        for name in credential.part_types or ()
+    ]
+    generations, id_digits = zip(*identities, strict=True)
+    return msgspec.structs.replace(
+        credential, generations=generations if max(generations) > 1 else (), id_digits=id_digits
     )
-    return generations if max(generations) > 1 else ()
 
 
 async def create_credential(
@@ -48,8 +51,7 @@ async def create_credential(
         request.role, request.subject, request.part_types, request.may_replicate
     )
     if credential.part_types:
-        generations = await _read_generations(coordinator, credential.part_types)
-        credential = msgspec.structs.replace(credential, generations=generations)
+        credential = await _bind_part_types(coordinator, credential)
     members = coordinator.catalog.list_members() if request.role == "station" else []
     token = keyring.issue_token(credential, credentials.list_scoring_urls(members, site))
     issued = IssuedCredential(credential=credential, token=token)

@@ -16,12 +16,7 @@ from refbank.formats import decode_record
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
-from refbank.protocol.part_type_ids import (
-    compute_current_generation,
-    ends_access,
-    get_issued_generation,
-    parse_generation,
-)
+from refbank.protocol.part_type_ids import is_access_ended, is_issued_for_unknown
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
 from refbank.server.cluster.member_history import (
@@ -179,6 +174,11 @@ class Catalog:
     def members_revision(self) -> int:
         return get_members_revision(self._records)
 
+    @property
+    def has_had_disaster(self) -> bool:
+        """Whether a restore or a recovery has built this catalog, which may have lost records."""
+        return keys.FIRST_VERSION in self._records
+
     def add_removal_listener(self, forget_part_type: Callable[[str], object]) -> None:
         """Have it called with the name of each part type that is deleted, lost or retired, or
         whose head is lost, before any other code sees that change. It must not block."""
@@ -201,37 +201,36 @@ class Catalog:
     def list_group(self, group: str | None) -> list[Member]:
         return [m for m in self.members.values() if group is not None and m.group == group]
 
-    def find_ending_tombstone(self, credential: Credential, name: str) -> Tombstone | None:
-        """Return the deletion that has ended the access of a credential limited to `name`."""
-        if credential.part_types is None or not (tombstones := self._tombstones_by_name.get(name)):
-            return None
-        generation, current = get_issued_generation(credential, name), self.part_types.get(name)
-        return next((item for item in tombstones if ends_access(item, generation, current)), None)
+    def list_tombstones(self, name: str) -> Sequence[Tombstone]:
+        return self._tombstones_by_name.get(name, ())
+
+    def is_access_ended(self, credential: Credential, name: str) -> bool:
+        current = self.part_types.get(name)
+        return is_access_ended(credential, name, current, self.list_tombstones(name))
 
     def is_for_later_part_type(self, credential: Credential, name: str) -> bool:
-        """Return whether `credential` follows a deletion of `name` that this catalog lacks."""
-        if (generation := get_issued_generation(credential, name)) == 1:
-            return False
-        if (current := self.part_types.get(name)) is not None:
-            return generation > parse_generation(name, current.part_type_id)
-        return generation > compute_current_generation(self._tombstones_by_name.get(name, ()))
+        """Return whether `credential` is for a part type of `name` that this catalog lacks."""
+        current = self.part_types.get(name)
+        return is_issued_for_unknown(credential, name, current, self.list_tombstones(name))
 
     def limit_credential(self, credential: Credential, *, omits_later: bool = False) -> Credential:
         """Return `credential` without the part types that were deleted after it was issued.
 
         `omits_later` also omits those that this catalog lacks, so a refresh outdates the result.
         """
-        if credential.part_types is None or not (self.tombstones or omits_later):
-            return credential
         is_kept = [
-            not self.find_ending_tombstone(credential, name)
+            not self.is_access_ended(credential, name)
             and not (omits_later and self.is_for_later_part_type(credential, name))
-            for name in credential.part_types
+            for name in credential.part_types or ()
         ]
+        if all(is_kept):
+            return credential
         return msgspec.structs.replace(
             credential,
-            part_types=tuple(itertools.compress(credential.part_types, is_kept)),
-            generations=tuple(itertools.compress(credential.generations, is_kept)),
+            **{
+                field: tuple(itertools.compress(getattr(credential, field), is_kept))
+                for field in ("part_types", "generations", "id_digits")
+            },
         )
 
     def create_update(self, known: Position) -> CatalogUpdate | None:

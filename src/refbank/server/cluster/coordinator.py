@@ -15,7 +15,12 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.credentials import check_part_type_access
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, Member, PartType, Problem, Tombstone
-from refbank.protocol.part_type_ids import create_replacement_error, is_later_id
+from refbank.protocol.part_type_ids import (
+    create_replacement_error,
+    get_issued_identity,
+    is_lost_id,
+    matches_id,
+)
 from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
@@ -25,6 +30,7 @@ from refbank.server.cluster.catalog import (
     Position,
     decode_position,
 )
+from refbank.server.cluster.lost_part_types import LostPartTypes
 from refbank.server.cluster.peers import NodeState, Peers
 from refbank.server.concurrency import start_background_task
 from refbank.storage.metadata import MetadataStore, TransactionResult
@@ -51,6 +57,7 @@ class Coordinator:
         self.catalog, self.peers, self._store = catalog, peers, store
         self._store_has_quorum = store_has_quorum
         self._polled_revision = -1
+        self.lost_part_types = LostPartTypes(catalog)
         self._outdated_problem: Problem | None = None
 
     @property
@@ -189,12 +196,12 @@ class Coordinator:
         check_part_type_access(credential, name)
         if self.catalog.is_for_later_part_type(credential, name):
             raise UnavailableError(f"this node lacks the credential's part_type={name!r}")
-        if tombstone := self.catalog.find_ending_tombstone(credential, name):
+        if self.catalog.is_access_ended(credential, name):
             if name not in self.catalog.part_types:
-                raise create_deletion_error(tombstone)
+                raise create_deletion_error(self.catalog.list_tombstones(name)[-1])
             raise AuthenticationError(
-                f"the credential of {credential.subject!r} was issued for the deleted part_type_id="
-                f"{tombstone.part_type_id!r}; issue another for the new part_type={name!r}"
+                f"the credential of {credential.subject!r} was issued for the deleted part_type="
+                f"{name!r}; issue another for the new one"
             )
 
     async def confirm_part_type_access(self, credential: Credential, name: str) -> None:
@@ -202,10 +209,13 @@ class Coordinator:
         if self.catalog.is_for_later_part_type(credential, name):
             await self.refresh_catalog()
             if self.catalog.is_for_later_part_type(credential, name):
+                part_type_id = get_issued_identity(credential, name)[1]
+                if part_type_id is not None:
+                    self.lost_part_types.record_request(part_type_id)
                 raise NotFoundError(
                     f"the credential of {credential.subject!r} was issued for a later part_type="
                     f"{name!r}, which a restore or a recovery has lost; create that again with "
-                    "--part-type-id, or issue another credential"
+                    f"--part-type-id {part_type_id or 'and its ID'}, or issue another credential"
                 )
         self.check_part_type_access(credential, name)
 
@@ -215,16 +225,17 @@ class Coordinator:
             validate_name(name, "part_type")
             await self.refresh_catalog()
             if name not in self.catalog.part_types:
-                if deleted := [t for t in self.catalog.tombstones.values() if t.name == name]:
+                if deleted := self.catalog.list_tombstones(name):
                     raise create_deletion_error(deleted[-1])
                 raise NotFoundError(f"part_type={name!r} does not exist")
         return self.catalog.part_types[name]
 
     async def find_part_type_by_id(self, name: str, part_type_id: str | None) -> PartType:
         """Like `find_part_type`, unless the name has another ID. None means its first one."""
-        if is_later_id(await self.find_part_type(name), part_type_id):
-            await self.refresh_catalog()
         part_type = await self.find_part_type(name)
-        if part_type.part_type_id != (part_type_id or name):
+        if part_type_id is not None and is_lost_id(part_type, part_type_id):
+            await self.refresh_catalog()
+            part_type = await self.find_part_type(name)
+        if not matches_id(part_type, part_type_id):
             raise create_replacement_error(part_type, part_type_id)
         return part_type

@@ -20,10 +20,12 @@ from refbank.protocol.part_type_ids import (
     compute_current_generation,
     create_part_type_id,
     parse_generation,
+    resolve_first_id,
     round_deletion_time,
 )
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL_0_6,
     Catalog,
     decode_epoch,
     decode_head,
@@ -65,7 +67,7 @@ def _choose_group(catalog: Catalog) -> str:
 
 
 def _select_identity(
-    name: str, tombstones: Sequence[Tombstone], restored_id: str | None
+    name: str, tombstones: Sequence[Tombstone], restored_id: str | None, feature_level: int
 ) -> dict[str, Any]:
     """Return the ID and the first version number of a new part type."""
     if restored_id in [tombstone.part_type_id for tombstone in tombstones]:
@@ -73,10 +75,36 @@ def _select_identity(
             f"part_type_id={restored_id!r} was deleted from this cluster; restore it into a new one"
         )
     generation = compute_current_generation(tombstones)
+    # A node of release 0.5.0 takes a request without an ID for one whose ID is the name.
+    is_random = generation > 1 or feature_level > FEATURE_LEVEL_0_6
     return {
-        "part_type_id": restored_id or create_part_type_id(name, generation),
+        "part_type_id": restored_id
+        or (create_part_type_id(name, generation) if is_random else name),
         "first_version": max((tombstone.next_version for tombstone in tombstones), default=1),
     }
+
+
+async def _delete_unused_part_type(
+    coordinator: Coordinator, name: str, restored_id: str, revision: int | None
+) -> bool:
+    """Free `name` if it was created again without its lost `restored_id`, and is still empty."""
+    generation = parse_generation(name, restored_id)
+    snapshot = await coordinator.transact(reads=_list_revision_keys(name))
+    existing = decode_part_type(snapshot.records, name)
+    deleted_ids = [item.part_type_id for item in decode_tombstones(snapshot.records, name)]
+    if existing is None or restored_id in (existing.part_type_id, *deleted_ids):
+        return False
+    if revision not in (None, _get_revision(snapshot, name)):
+        raise _create_revision_error(name, revision)
+    await delete_part_type(
+        coordinator,
+        name,
+        existing.part_type_id,
+        f"the creation of {restored_id}",
+        must_be_empty=True,
+        ends_credentials=parse_generation(name, existing.part_type_id) != generation,
+    )
+    return True
 
 
 async def create_part_type(
@@ -90,6 +118,7 @@ async def create_part_type(
 ) -> PartType:
     """A restored name is not new, so it may differ from another only by case.
 
+    `restored_id` replaces a part type of that name which has never had an upload.
     With `awaits_head`, the new part type accepts no upload until a restore has set its head.
     """
     hold = {keys.HOLDS + name: keys.RESTORE_HOLD} if awaits_head else {}
@@ -99,8 +128,9 @@ async def create_part_type(
     resolved = dict(parameters)
     resolved["shard_count"] = request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)
     if restored_id is not None:
-        parse_generation(name, restored_id)
         parameters["part_type_id"] = restored_id
+        if await _delete_unused_part_type(coordinator, name, restored_id, revision):
+            revision = None
     # The catalog may lack a deletion, so even an existing part type is read from a quorum.
     snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
     while (existing := decode_part_type(snapshot.records, name)) is None:
@@ -109,7 +139,8 @@ async def create_part_type(
         catalog.apply_snapshot(snapshot.records)
         if restored_id is None:
             check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
-        identity = _select_identity(name, decode_tombstones(snapshot.records, name), restored_id)
+        tombstones = decode_tombstones(snapshot.records, name)
+        identity = _select_identity(name, tombstones, restored_id, catalog.feature_level)
         part_type = PartType(name=name, group=_choose_group(catalog), **resolved, **identity)
         checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
         puts = {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold}
@@ -207,7 +238,13 @@ async def configure_part_type(
 
 
 async def delete_part_type(
-    coordinator: Coordinator, name: str, part_type_id: str, deleted_by: str
+    coordinator: Coordinator,
+    name: str,
+    part_type_id: str,
+    deleted_by: str,
+    *,
+    must_be_empty: bool = False,
+    ends_credentials: bool = True,
 ) -> Tombstone:
     """Replace all of the part type's metadata with a tombstone, in one transaction.
 
@@ -221,12 +258,14 @@ async def delete_part_type(
     while True:
         snapshot = await coordinator.transact(reads=[*checked_keys, pending_key, epoch_key])
         tombstones = decode_tombstones(snapshot.records, name)
-        if tombstone := next((t for t in tombstones if t.part_type_id == part_type_id), None):
-            return tombstone
         part_type, head = (
             decode_part_type(snapshot.records, name),
             decode_head(snapshot.records, name),
         )
+        known_ids = [item.part_type_id for item in (*tombstones, part_type) if item]
+        part_type_id = resolve_first_id(part_type_id, known_ids)
+        if tombstone := next((t for t in tombstones if t.part_type_id == part_type_id), None):
+            return tombstone
         if part_type is None or part_type.part_type_id != part_type_id:
             raise NotFoundError(f"part_type_id={part_type_id!r} does not exist")
         if rollback_key in snapshot.records:  # The lost version numbers would be issued again.
@@ -242,13 +281,18 @@ async def delete_part_type(
             next_version=head.next_version if head else part_type.first_version,
             deleted_at=round_deletion_time(time.time()),
             deleted_by=deleted_by,
-            ends_credentials=True,
+            ends_credentials=ends_credentials,
             was_empty=head is None and pending_key not in snapshot.records,
             creation_epoch=int(epoch_record.value) if epoch_record else 0,
         )
         conditions = {k: snapshot.get_revision(k) for k in checked_keys}
         if tombstone.was_empty:
             conditions[pending_key] = 0
+        elif must_be_empty:
+            raise ConflictError(
+                f"part_type={name!r} exists with part_type_id={part_type_id!r}, which has "
+                "contributions; `refbank part-type delete` discards them and frees the name"
+            )
         result = await coordinator.write_catalog(
             conditions,
             {key: msgspec.json.encode([*tombstones, tombstone])},

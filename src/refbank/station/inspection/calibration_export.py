@@ -17,6 +17,7 @@ import numpy as np
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.formats import decode_record
 from refbank.protocol.limits import validate_name
+from refbank.protocol.part_type_ids import get_part_type_name, parse_generation
 from refbank.station.calibration.calibrator import read_stored_calibration
 from refbank.station.calibration.parts_file import PartsFile, list_intact_paths
 from refbank.station.calibration.threshold_rule import Calibration
@@ -68,6 +69,12 @@ def _get_part_type_id(properties: Properties) -> str:
     return properties.part_type_id or properties.part_type
 
 
+def _omit_first_suffix(part_type_id: str) -> str:
+    """A calibration is valid for a name's first part type in any cluster, such as a rebuilt one."""
+    name = get_part_type_name(part_type_id)
+    return name if parse_generation(name, part_type_id) == 1 else part_type_id
+
+
 def _write_export(directory: Path, properties: Properties, output: IO[bytes]) -> Calibration:
     stored = read_stored_calibration(directory)
     if stored is None or not (paths := list_intact_paths(directory, stored[1])):
@@ -111,7 +118,11 @@ def export_to_file(directory: Path, properties: Properties, path: Path) -> Calib
 def check_origin(header: ExportHeader, properties: Properties, allow_other_station: bool) -> None:
     """Refuse parts that say nothing about this station's scores."""
     for name, found, expected in (
-        ("part_type_id", header.part_type_id, _get_part_type_id(properties)),
+        (
+            "part_type_id",
+            _omit_first_suffix(header.part_type_id),
+            _omit_first_suffix(_get_part_type_id(properties)),
+        ),
         ("extractor_id", header.extractor_id, properties.extractor_id),
         ("dimension", header.parts.dimension, properties.dimension),
     ):

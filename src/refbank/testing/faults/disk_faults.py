@@ -20,6 +20,7 @@ from refbank.protocol.ledger import LedgerChunk
 from refbank.quorum import compute_majority, compute_max_minority
 from refbank.server.cluster import keys
 from refbank.storage.packs import Packs, encode_digests
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.process_faults import restart_bare_majority
@@ -312,7 +313,7 @@ def expect_repaired_disks(testbed: FaultTestbed) -> None:
     def list_problems() -> list[str]:
         problems = []
         for index, name in itertools.product(testbed.voters, required):
-            directory = testbed.cluster.get_data_directory(index) / "part-types" / name
+            directory = find_part_type_directory(testbed.cluster.get_data_directory(index), name)
             paths = list(directory.rglob("?" * _DIGEST_LENGTH))
             # In this order, a blob that is being packed is in one of the two lists.
             packs = Packs(directory / "blobs" / "packs")

@@ -10,6 +10,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from refbank.replication.residency import BYTES_PER_VALUE
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.membership_faults import add_plant_nodes
 from refbank.testing.faults.part_types import COLOCATED, PART_TYPES
@@ -67,7 +68,9 @@ def _damage_until_detected(testbed: FaultTestbed, indices: Sequence[int]) -> Non
                 COLOCATED.name, timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS
             )
         for index in indices:
-            directory = testbed.cluster.get_data_directory(index) / "part-types" / COLOCATED.name
+            directory = find_part_type_directory(
+                testbed.cluster.get_data_directory(index), COLOCATED.name
+            )
             for digest in (digest for shard in head.shards for digest in shard.list_blobs()):
                 with contextlib.suppress(FileNotFoundError):
                     damage_file(directory / "blobs" / digest)

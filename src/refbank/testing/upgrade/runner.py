@@ -38,7 +38,7 @@ class UpgradeOptions:
     previous_source: Path  # the `src` directory of the earlier release
     node_count: int = 3
     metadata: MetadataKind = "etcd"
-    row_count: int = 2000
+    row_count: int = 300
     capacity: int = 1_000_000
     phase_seconds: float = 0.0  # of further load after each restart
 

@@ -1,7 +1,7 @@
 # `make demo` and `make test` set everything up in .venv/ and .tools/. Neither needs root.
 PYTHON ?= python3
 PYTEST_ARGUMENTS ?=
-# The output of benchmarks/tile_features.py; without it, `make benchmark` skips the real features.
+# The output of benchmarks.verdicts.tile_features; without it, `make benchmark` skips those.
 FEATURES_DIRECTORY ?=
 
 BIN := .venv/bin
@@ -56,18 +56,18 @@ test-tutorial:
 	$(TUTORIAL_DIRECTORY)/bin/pip install --quiet --disable-pip-version-check -e '.[tutorial,test]'
 	$(TUTORIAL_DIRECTORY)/bin/pytest -m pretrained tests/tutorial $(PYTEST_ARGUMENTS)
 
-SCORING := $(BIN)/python benchmarks/cluster_scoring.py --row-count 2777
+SCORING := $(BIN)/python -m benchmarks.scoring.limits --row-count 2777
 SMALL_SCORING := $(SCORING) --part-type-count 1 --cores-per-node 1 --phases
 
 benchmark: install
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[benchmark]'
-	taskset -c 0 $(BIN)/python benchmarks/search.py $(FEATURES_DIRECTORY:%=--features-directory %)
-	$(BIN)/python benchmarks/scoring_rate.py
+	taskset -c 0 $(BIN)/python -m benchmarks.search.one_core $(FEATURES_DIRECTORY:%=--features-directory %)
+	$(BIN)/python -m benchmarks.scoring.rate
 	$(SCORING)
 	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
 	$(SMALL_SCORING) --profile isotropic
 	$(SMALL_SCORING) --profile diffuse
-	$(BIN)/python benchmarks/fairness.py
+	$(BIN)/python -m benchmarks.scoring.fairness
 ifdef FEATURES_DIRECTORY
 	$(SMALL_SCORING) --capacity 648000 --row-count 900 \
 	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \

@@ -1,7 +1,7 @@
 """The main job on a local cluster: merge 720 contributions, then score while merges go on.
 
-    python benchmarks/cluster.py [--profile overlapping] [--capacity 200000]
-    python benchmarks/cluster.py --normal-file normal.npy --defective-file defective.npy \\
+    python -m benchmarks.cluster [--profile overlapping] [--capacity 200000]
+    python -m benchmarks.cluster --normal-file normal.npy --defective-file defective.npy \\
         --capacity 500000 --row-count 900
 
 Commits are compared by running this command in each checkout, so its options and defaults must

@@ -1,7 +1,7 @@
 """Bank policies that lost to certified repair; journal/coreset-root.md has the figures.
 
-`python -m benchmarks.coreset` runs them beside the product's policy. The plain tree needs no
-code of its own: it is the product's proposal for an empty bank, without the repair.
+`python -m benchmarks.merging.coreset` runs them beside the product's policy. The plain tree needs
+no code of its own: it is the product's proposal for an empty bank, without the repair.
 """
 
 from contextlib import nullcontext
@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 import numpy as np
 
-from benchmarks.coreset_workloads import CertifiedBank
+from benchmarks.merging.coreset_workloads import CertifiedBank
 from refbank.coreset import (
     CoverageState,
     create_leaf_summary,

@@ -14,7 +14,7 @@ from unittest.mock import patch
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.storage import LocalPublisher
+from benchmarks.history.storage import LocalPublisher
 from refbank.banks import merging
 from refbank.search import search_indexes
 

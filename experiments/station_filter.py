@@ -1,6 +1,6 @@
 """Filter policies of the station, simulated in one process on the product's repair step.
 
-    PYTHONPATH=benchmarks python experiments/station_filter.py WORKLOAD POLICY ...
+    python -m experiments.station_filter WORKLOAD POLICY ...
 
 A policy is a JSON object with fields of `Policy`; '{}' sends no others. The product's is like
 '{"max_risk": 1.25, "slope": 0.6, "safe_gap": 1.1, "redundancy": 2, "adapts": true}'.
@@ -12,8 +12,8 @@ import sys
 from dataclasses import dataclass
 
 import numpy as np
-from station_coverage import compute_distances, create_patches, reduce_greedily
 
+from benchmarks.uploads.coverage import compute_distances, create_patches, reduce_greedily
 from refbank.coreset import ArraySource, CoverageState, extend_greedy, repair_bank
 from refbank.search import ExactIndex, search_indexes
 

@@ -1,0 +1,393 @@
+"""Latency, CPU, memory, traffic and restart time of a station that scores on its own replica.
+
+    python -m benchmarks.replicas.station [--profile clustered] [--row-count 2000000]
+
+One node builds the bank. The station has a process and the first 4 cores to itself, and inspects
+2 parts a second, open loop, with all distances. Memory is in multiples of B, the size of the
+float32 rows, and excludes the page cache. The phases:
+
+1. steady: the station and the bare search on resident rows take turns at each part;
+2. restart: the station is killed and started again;
+3. updates: contributions arrive, far more often than hourly, through a compaction and a new router
+   in 6% of growth. With --full-bank, each replaces 1.5% of the rows, for two compaction cycles;
+4. sync: another thread of the station approves and uploads an hour's patches, three times;
+5. outage: the node is paused, and the station keeps inspecting.
+
+At 2M rows it needs about 12 GB for the cluster's directory and 6 GB for the station's. Linux only.
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import multiprocessing
+import os
+import re
+import shutil
+import tempfile
+import threading
+import time
+import urllib.request
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import psutil
+from threadpoolctl import threadpool_limits
+
+from benchmarks.replicas.station_bank import PART_TYPE, TIMEOUT_SECONDS, Bank, create_workload
+from refbank import Client, Station
+from refbank.banks.compaction import needs_compaction
+from refbank.banks.row_changes import read_row_changes
+from refbank.banks.shards import load_shard
+from refbank.deployment.topology import NodeSpec
+from refbank.search import prepare_indexes, search_indexes
+from refbank.simulation.mixture import DIMENSION, PROFILES
+from refbank.storage.blobs import BlobStore
+from refbank.system.cgroups import list_cgroup_directories
+from refbank.testing import LocalCluster
+
+THREAD_COUNT = 4
+BUSY_CORE_SHARE = 0.2  # A part is "during an update" if the station used this much before it.
+PHASES = ("steady", "restart", "updates", "sync", "outage")
+
+worker = SimpleNamespace()  # the state of a worker process
+
+
+def prepare_worker(options, cgroup):
+    if cgroup is not None:
+        (cgroup / "cgroup.procs").write_text(str(os.getpid()))
+    worker.workload, worker.interval_seconds = create_workload(options), 1 / options.part_rate
+
+
+def open_station(options, endpoints, token, directory):
+    """Return the process ID, and the seconds from the constructor to the first verdict."""
+    part, started_at = worker.workload.sample_part(1), time.perf_counter()
+    client = Client(endpoints, token, site="plant")
+    settings = {"station_id": "s", "scoring": "local", "thread_count": THREAD_COUNT}
+    if options.replica_memory_bytes:
+        settings["replica_memory_bytes"] = options.replica_memory_bytes
+    worker.station = Station(client, PART_TYPE, state_directory=directory, **settings)
+    worker.station.wait_until_ready(TIMEOUT_SECONDS)
+    assert worker.station.inspect_part(part).score is not None
+    return os.getpid(), time.perf_counter() - started_at
+
+
+def calibrate_station():
+    worker.station.calibrate_threshold(worker.workload.sample_part(10**8 + i) for i in range(99))
+
+
+def inspect_part(part):
+    return worker.station.inspect_part(part)
+
+
+def load_bare_search(blob_directory, manifest):
+    blobs = BlobStore(blob_directory)
+    worker.indexes = [load_shard(blobs, s, None, THREAD_COUNT).index for s in manifest.shards]
+    prepare_indexes(worker.indexes)
+    search_part(worker.workload.sample_part(1))
+
+
+def search_part(part):
+    search_indexes(worker.indexes, part, thread_count=THREAD_COUNT)
+
+
+def run_line(function, first_index, part_count, started_at, stop_path=None, get_part=None):
+    """Return for each part its latency from its due time, its version, the Unix time, its CPU
+    seconds, and the share of a core that the process used while it waited for the part."""
+    threadpool_limits(1, "blas")  # The CPU time of the generator's threads would be counted.
+    records = []
+    for index in range(part_count) if part_count else itertools.count():
+        if stop_path is not None and stop_path.exists():
+            break
+        part = (get_part or worker.workload.sample_part)(first_index + index)
+        due_at, idle_cpu_at = started_at + index * worker.interval_seconds, time.process_time()
+        time.sleep(idle_seconds := max(due_at - time.monotonic(), 1e-6))
+        cpu_at = time.process_time()
+        verdict = function(part)
+        latency, cpu_seconds = time.monotonic() - due_at, time.process_time() - cpu_at
+        version = verdict.version if verdict is not None and verdict.score is not None else 0
+        busy_share = (cpu_at - idle_cpu_at) / idle_seconds
+        records.append((latency, version, time.time(), cpu_seconds, busy_share))
+    return np.array(records)
+
+
+def run_line_beside_syncs(stop_path):
+    """Return the line's records, and the Unix times at which each sync started and ended."""
+    parts, intervals = [worker.workload.sample_part(3 * 10**9 + 20 * i + 1) for i in range(216)], []
+
+    def run_syncs():
+        try:
+            for hour_parts in (parts[:72], parts[72:144], parts[144:]):
+                time.sleep(10.0)
+                started_at = time.time()
+                for part in hour_parts:
+                    worker.station.add_approved_patches(part)
+                worker.station.sync_contributions(timeout_seconds=TIMEOUT_SECONDS)
+                intervals.append((started_at, time.time()))
+        finally:
+            stop_path.touch()
+
+    # Beside a sync, the generator would wait for the GIL, and make its parts late.
+    live_parts = itertools.cycle([worker.workload.sample_part(4 * 10**9 + i) for i in range(100)])
+    threading.Thread(target=run_syncs).start()
+    arguments = time.monotonic() + 0.5, stop_path, lambda _: next(live_parts)
+    return run_line(inspect_part, 0, None, *arguments), intervals
+
+
+def summarize_line(records):
+    quantiles = np.quantile(1000 * records[:, 0], [0.5, 0.9, 0.99, 1]).round(1).tolist()
+    cpu_ms = round(1000 * records[:, 3].mean(), 2)
+    return {"part_count": len(records), "p50_p90_p99_max_ms": quantiles, "cpu_ms_per_part": cpu_ms}
+
+
+def print_result(name, **values):
+    print(json.dumps({name: values, "load": round(os.getloadavg()[0])}), flush=True)
+
+
+@contextlib.contextmanager
+def limit_memory(limit_bytes):
+    """Yield a control group of version 1 below this process's. It counts the page cache too."""
+    directory = list_cgroup_directories("memory")[0] / f"refbank-benchmark-{os.getpid()}"
+    directory.mkdir()
+    try:
+        (directory / "memory.limit_in_bytes").write_text(str(limit_bytes))
+        yield directory
+    finally:
+        directory.rmdir()
+
+
+class Benchmark:
+    def __init__(self, cluster, directory, cores, cgroup, options):
+        self.cluster, self.directory, self.options = cluster, directory, options
+        self.cores, self.cgroup, self.workers = cores, cgroup, []
+        self.client = cluster.create_client()
+        self.bank = Bank(self.client, create_workload(options))
+        self.head = self.bank.get_head()
+        (self.blob_directory,) = cluster.get_data_directory(0).glob("part-types/*/blobs")
+        self.token = self.client.create_credential("station", "s", may_replicate=True).token
+
+    def start_worker(self, cgroup=None):
+        context = multiprocessing.get_context("spawn")
+        other_cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, self.cores)  # The new process inherits them.
+        self.workers.append(ProcessPoolExecutor(1, context, prepare_worker, (self.options, cgroup)))
+        self.workers[-1].submit(os.getpid)
+        os.sched_setaffinity(0, other_cores)
+        return self.workers[-1]
+
+    def start_station(self):
+        self.station = self.start_worker(self.cgroup)
+        arguments = self.options, self.cluster.endpoints, self.token, self.directory / "station"
+        process_id, seconds = self.station.submit(open_station, *arguments).result()
+        self.process = psutil.Process(process_id)
+        return round(seconds, 1)
+
+    def measure_memory(self):
+        """The whole process counts, except mapped files. Shared memory counts in full."""
+        lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
+        byte_count = sum(1024 * int(line.split()[1]) for line in lines if line[:7] == "RssAnon")
+        for line in Path(f"/proc/{self.process.pid}/maps").read_text().splitlines():
+            start, end = (int(address, 16) for address in line.split()[0].split("-"))
+            byte_count += (end - start) * ("memfd:refbank" in line)
+        return round(byte_count / (4 * self.head.dimension * self.head.row_count), 3)
+
+    def read_sent_bytes(self):
+        """Return what each node has sent to replicas. The first one's bytes cross the link."""
+        headers, sizes = {"Authorization": f"Bearer {self.cluster.admin_token}"}, []
+        for endpoint in self.cluster.endpoints:
+            request = urllib.request.Request(endpoint + "/metrics", headers=headers)
+            with urllib.request.urlopen(request, timeout=60) as response:
+                text = response.read().decode()
+            sizes.append(float(re.search(r"\nrefbank_replica_sent_bytes_total (.*)", text)[1]))
+        return np.array(sizes)
+
+    def measure_start(self):
+        seconds = self.start_station()
+        self.station.submit(calibrate_station).result()
+        print_result(
+            "start",
+            row_count=self.head.row_count,
+            delta_row_count=sum(shard.changed_row_count for shard in self.head.shards),
+            download_and_load_seconds=seconds,
+        )
+
+    def measure_steady(self):
+        # Reading the station's files would cache them outside its memory limit.
+        bare = self.start_worker()
+        bare.submit(load_bare_search, self.blob_directory, self.head).result()
+        for index in range(3):
+            arguments = 10**7 * (index + 1), self.options.part_count
+            read_bytes = self.process.io_counters().read_bytes
+            started_at = time.monotonic() + 0.5
+            line = self.station.submit(run_line, inspect_part, *arguments, started_at)
+            started_at += 0.5 / self.options.part_rate
+            bare_records = bare.submit(run_line, search_part, *arguments, started_at).result()
+            records = line.result()
+            read_bytes = self.process.io_counters().read_bytes - read_bytes
+            print_result(
+                "steady",
+                station=summarize_line(records),
+                bare=summarize_line(bare_records),
+                lost_count=int((records[:, 1] == 0).sum()),
+                disk_kilobytes_per_part=read_bytes // 1000 // self.options.part_count,
+                memory_factor=self.measure_memory(),
+            )
+        bare.shutdown()
+
+    def measure_restart(self):
+        seconds, total_seconds = [], []
+        for _ in range(3):
+            self.process.kill()
+            self.station.shutdown()
+            started_at = time.perf_counter()
+            seconds.append(self.start_station())
+            total_seconds.append(round(time.perf_counter() - started_at, 1))
+        print_result("restart", first_verdict_seconds=seconds, with_imports_seconds=total_seconds)
+        time.sleep(15.0)
+
+    def publish_updates(self):
+        """Return each version's Unix time and kind, and the bytes of its added rows and IDs."""
+        router, versions, changed_bytes = self.head.router, {}, 0
+        base_counts = np.zeros(len(self.head.shards))
+        while base_counts.min() < 2 if self.options.full_bank else self.head.router == router:
+            previous, share = self.head, 0.001 if needs_compaction(self.head) else 0.008
+            share = 0.015 if self.options.full_bank else share
+            self.head = self.bank.publish_rows(int(share * self.options.row_count))
+            bases = [[shard.base for shard in head.shards] for head in (previous, self.head)]
+            kind = "delta" if bases[0] == bases[1] else "compaction"
+            kind = kind if self.head.router == previous.router else "router"
+            versions[self.head.version] = time.time(), kind
+            base_counts += np.not_equal(*bases)
+            changes = read_row_changes(BlobStore(self.blob_directory), self.head.row_changes)
+            changed_bytes += (4 * self.head.dimension + 8) * len(changes["added"])
+            changed_bytes += 8 * len(changes["removed"])
+            time.sleep(8.0 if kind == "delta" and not needs_compaction(self.head) else 40.0)
+        reports = self.client.list_station_reports
+        while all(r.report.loaded_version != self.head.version for r in reports(PART_TYPE)):
+            time.sleep(1.0)
+        time.sleep(40.0)
+        return versions, changed_bytes
+
+    def measure_updates(self):
+        stop_path, memory_factors = self.directory / "stop", []
+        sent_bytes, started_at = self.read_sent_bytes(), time.monotonic() + 0.5
+        line = self.station.submit(run_line, inspect_part, 10**9, None, started_at, stop_path)
+
+        def sample_memory():
+            while not line.done():
+                memory_factors.append(self.measure_memory())
+                time.sleep(0.05)
+
+        threading.Thread(target=sample_memory, daemon=True).start()
+        try:
+            versions, changed_bytes = self.publish_updates()
+        finally:
+            stop_path.touch()
+        records, sent_bytes = line.result(), self.read_sent_bytes() - sent_bytes
+        is_busy = records[:, 4] > BUSY_CORE_SHARE
+        delays = {}
+        for version, (published_at, kind) in versions.items():
+            seconds = round(records[records[:, 1] >= version, 2].min() - published_at, 1)
+            delays[kind] = max(seconds, delays.get(kind, 0.0))
+        if self.options.trace_path:
+            np.savez(self.options.trace_path, parts=records, memory=memory_factors)
+        part = self.bank.workload.sample_part(20)
+        verdict = self.station.submit(inspect_part, part).result()
+        expected = self.client.score_patches(PART_TYPE, part, version=verdict.version)
+        print_result(
+            "updates",
+            **summarize_line(records),
+            quiet=summarize_line(records[~is_busy]),
+            during_updates=summarize_line(records[is_busy]),
+            lost_count=int((records[:, 1] == 0).sum()),
+            version_count=len(versions),
+            row_count=self.head.row_count,
+            max_seconds_to_use=delays,
+            changed_megabytes=changed_bytes // 10**6,
+            sent_megabytes=(sent_bytes // 10**6).tolist(),
+            link_factor=round(sent_bytes[0] / changed_bytes, 2),
+            peak_memory_factor=max(memory_factors),
+            final_memory_factor=memory_factors[-1],
+            equals_cluster=verdict.distances.tobytes() == expected.distances.tobytes(),
+        )
+
+    def measure_sync(self):
+        line = self.station.submit(run_line_beside_syncs, self.directory / "synced")
+        records, intervals = line.result()
+        is_syncing = np.searchsorted(np.ravel(intervals), records[:, 2]) % 2 == 1
+        print_result(
+            "sync",
+            quiet=summarize_line(records[~is_syncing & (records[:, 4] <= BUSY_CORE_SHARE)]),
+            during_syncs=summarize_line(records[is_syncing]),
+            sync_seconds=np.diff(intervals).round(1).ravel().tolist(),
+        )
+
+    def measure_outage(self):
+        self.cluster.pause_node(0)
+        part_count = int(self.options.outage_seconds * self.options.part_rate)
+        arguments = 2 * 10**9, part_count, time.monotonic() + 0.5
+        records = self.station.submit(run_line, inspect_part, *arguments).result()
+        lost_count = int((records[:, 1] == 0).sum())
+        print_result("outage", **summarize_line(records), lost_count=lost_count)
+        self.cluster.resume_node(0)
+
+
+def build_cluster(directory, options):
+    nodes = [NodeSpec(), *[NodeSpec(storage=False, site="plant")] * options.plant_node]
+    with LocalCluster(directory, nodes=nodes) as cluster:
+        bank = Bank(cluster.create_client(), create_workload(options))
+        (bank.build_full_bank if options.full_bank else bank.build_growing_bank)(options.row_count)
+
+
+def copy_file(source, target):
+    """Blobs never change, so a link is a copy."""
+    (os.link if Path(source).parent.name == "blobs" else shutil.copy2)(source, target)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--profile", choices=PROFILES, default="clustered")
+    parser.add_argument("--features-directory", type=Path, help="real tiles, instead of --profile")
+    parser.add_argument("--row-count", type=int, default=2_000_000)
+    parser.add_argument("--dimension", type=int, default=DIMENSION, help="at least 256")
+    parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)
+    parser.add_argument("--part-count", type=int, default=200, help="in each steady run")
+    parser.add_argument("--outage-seconds", type=float, default=600.0)
+    parser.add_argument("--replica-memory-bytes", type=int, help="1 keeps the rows on disk")
+    parser.add_argument("--memory-limit-bytes", type=int, help="needs root and cgroups version 1")
+    parser.add_argument("--part-rate", type=float, default=2.0, help="parts a second")
+    parser.add_argument("--seed", type=int, default=0, help="of the mixture")
+    parser.add_argument("--full-bank", action="store_true", help="updates replace rows")
+    parser.add_argument("--trace-path", type=Path, help="gets each part of the updates")
+    parser.add_argument("--plant-node", action="store_true", help="it relays the versions")
+    parser.add_argument("--bank-directory", type=Path, help="keeps the built bank for later runs")
+    return parser.parse_args()
+
+
+def main():
+    options, cores = parse_options(), sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[THREAD_COUNT:] or cores)
+    with contextlib.ExitStack() as stack:
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        os.environ["REFBANK_SHARING_DIRECTORY"] = str(directory / "sharing")
+        if not (bank_directory := options.bank_directory or directory / "cluster").exists():
+            build_cluster(bank_directory, options)
+        if not options.phases:
+            return
+        if options.bank_directory:
+            copy = stack.enter_context(tempfile.TemporaryDirectory(dir=bank_directory.parent))
+            target = Path(copy, "cluster")
+            bank_directory = shutil.copytree(bank_directory, target, copy_function=copy_file)
+        cluster, cgroup = stack.enter_context(LocalCluster(bank_directory)), None
+        if options.memory_limit_bytes:
+            cgroup = stack.enter_context(limit_memory(options.memory_limit_bytes))
+        benchmark = Benchmark(cluster, directory, cores[:THREAD_COUNT], cgroup, options)
+        stack.callback(lambda: [executor.shutdown() for executor in benchmark.workers])
+        for phase in ("start", *options.phases):
+            getattr(benchmark, f"measure_{phase}")()
+
+
+if __name__ == "__main__":
+    main()

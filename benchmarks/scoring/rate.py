@@ -1,0 +1,246 @@
+"""The main number: the highest open-loop rate with p99 <= 100 ms and no refusal, for each core.
+
+    python -m benchmarks.scoring.rate [--profile overlapping] [--node-count 1] [--cores-per-node 8]
+
+The nodes are pinned to their cores and use TLS; the load runs on the remaining cores. Each station
+has its own credential and client, lines of 6 cameras trigger at random times, the part types are
+unevenly busy, and merges run throughout. Every answer is compared with the other answers for that
+part and version, and a sample with a float64 scan. With `--directory`, later runs reuse the banks.
+
+To measure another release, run this file with that release's `src` directory as PYTHONPATH.
+"""
+
+import argparse
+import contextlib
+import heapq
+import itertools
+import math
+import os
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from benchmarks.cluster import add_bank_options, create_scenario, open_cluster
+from benchmarks.scoring.rate_load import LINE_SIZE, OpenLoad, schedule_lines
+from refbank.search import ExactIndex
+from refbank.simulation.exactness import check_answers
+from refbank.simulation.report import compute_percentiles
+from refbank.simulation.uploading import fill_part_types
+from refbank.simulation.workloads import load_workload
+
+MAX_P99_MS = 100.0
+RATE_STEP, RATE_RESOLUTION = 1.3, 1.05
+OVERLOAD_RATIO = 4
+RECOVERY_SECONDS = 3.0
+
+
+def measure_search_seconds(client, scenario, thread_count):
+    """Return the thread time of each of 100 parts on the first bank, without a cluster."""
+    vectors = client.export_vectors(scenario.format_part_type(0))
+    index = ExactIndex.build(vectors, thread_count=thread_count)
+    workload, seconds = load_workload(scenario, 0), []
+    for part in [workload.create_part(number // 2, number) for number in range(110)]:
+        started_at = time.thread_time()
+        index.search(part)
+        seconds.append(time.thread_time() - started_at)
+    return np.array(seconds[10:])
+
+
+def find_highest_rate(is_sustained, initial_rate):
+    """Return 0 if even a tenth of `initial_rate` is too high."""
+    low, high, rate = 0.0, math.inf, initial_rate
+    while high > RATE_RESOLUTION * low and high > initial_rate / 10:
+        low, high = (rate, high) if is_sustained(rate) else (low, rate)
+        if math.isinf(high):
+            rate = low * RATE_STEP
+        else:
+            rate = math.sqrt(low * high) if low else high / RATE_STEP
+    return low
+
+
+def simulate_queue_limit(search_seconds, core_count):
+    """Return the highest rate of one queue whose cores each search one part at a time."""
+
+    def is_sustained(rate):
+        rng = np.random.default_rng(0)
+        arrivals = np.sort(np.concatenate(schedule_lines(rate, 60.0, rng))).repeat(LINE_SIZE)
+        free_times, latencies = [0.0] * core_count, []
+        for arrival, seconds in zip(arrivals, rng.choice(search_seconds, len(arrivals))):  # noqa: B905
+            heapq.heapreplace(free_times, end := max(free_times[0], arrival) + seconds)
+            latencies.append(1000 * (end - arrival))
+        return compute_percentiles(latencies).p99 <= MAX_P99_MS
+
+    return find_highest_rate(is_sustained, 0.7 * core_count / search_seconds.mean())
+
+
+@contextlib.contextmanager
+def run_merges(client, scenario):
+    """Upload to each part type in turn. Yield the list of published versions."""
+    is_stopped, versions = threading.Event(), []
+
+    def publish_contributions():
+        for number in itertools.count():
+            index, sequence = number % scenario.part_type_count, time.time_ns() // 10**6
+            workload = load_workload(scenario, index)
+            receipt = client.submit_contribution(
+                scenario.format_part_type(index),
+                workload.create_upload(number, sequence),
+                station_id=f"uploader-{number}",
+                sequence=sequence,
+                extractor_id=workload.extractor_id,
+                skip_review=True,
+            )
+            versions.append(client.wait_until_published(receipt))
+            if is_stopped.wait(scenario.upload_period_seconds):
+                return
+
+    thread = threading.Thread(target=publish_contributions)
+    thread.start()
+    try:
+        yield versions
+    finally:
+        is_stopped.set()
+        thread.join()
+
+
+class Trials:
+    def __init__(self, load, process_ids, duration_seconds):
+        self.load, self.duration_seconds = load, duration_seconds
+        self.processes = list(map(psutil.Process, process_ids))
+        self.results = {}  # by rate
+
+    def read_cpu_seconds(self):
+        """Of the node processes alone: merge workers use the time that scoring leaves."""
+        return sum(sum(process.cpu_times()[:2]) for process in self.processes)
+
+    def run_trial(self, rate, label="trial"):
+        """Return whether `rate` is sustained."""
+        self.load.connect_stations(rate)
+        if self.results and next(reversed(self.results.values()))["refused"]:
+            self.load.send_parts(0.2 * rate, RECOVERY_SECONDS)  # Clients forget the overload.
+        cpu_seconds = self.read_cpu_seconds()
+        latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
+        served = latencies[np.isfinite(latencies)]
+        percentiles, count = compute_percentiles(served), max(len(served), 1)
+        self.results[rate] = result = {
+            "served": len(served) / self.duration_seconds,
+            "refused": len(latencies) - len(served),
+            "p50_ms": percentiles.p50,
+            "p99_ms": percentiles.p99,
+            "node_cpu_ms": 1000 * (self.read_cpu_seconds() - cpu_seconds) / count,
+            "client_cpu_ms": 1000 * client_seconds / len(latencies),
+        }
+        print(f"{label} {rate:.0f}/s:", *(f"{key}={value:.4g}" for key, value in result.items()))
+        return result["refused"] == 0 and result["p99_ms"] <= MAX_P99_MS
+
+    def measure_overload(self, sustained_rate):
+        """Return the share of the peak that is served at four times the peak, and its p99."""
+        rate, peak_rate = sustained_rate, 0.0
+        while peak_rate == 0 or self.results[rate]["refused"] == 0:
+            self.run_trial(rate := rate * 1.2, "ramp")
+            peak_rate = max(peak_rate, self.results[rate]["served"])
+        self.run_trial(rate := OVERLOAD_RATIO * peak_rate, "overload")
+        return self.results[rate]["served"] / peak_rate, self.results[rate]["p99_ms"]
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add_bank_options(parser)
+    parser.add_argument("--part-type-count", type=int, default=2)
+    parser.add_argument("--node-count", type=int, default=1)
+    parser.add_argument("--cores-per-node", type=int, default=8)
+    parser.add_argument("--trial-seconds", type=float, default=12)
+    parser.add_argument("--upload-period-seconds", type=float, default=5, help="after a version")
+    parser.add_argument("--initial-rate", type=float, help="default: 30%% of the bare search's")
+    parser.add_argument("--rates", type=float, nargs="+", help="try only these rates")
+    parser.add_argument("--overload", action="store_true", help="also offer 4 times the peak")
+    parser.add_argument("--fill-only", action="store_true", help="build the banks, and exit")
+    parser.add_argument("--skip-scan", action="store_true", help="omit the float64 scan")
+    parser.set_defaults(tls=True)
+    options = parser.parse_args()
+    if options.node_count * options.cores_per_node >= len(os.sched_getaffinity(0)):
+        parser.error("the nodes leave no core for the load")
+    return options
+
+
+def fill_banks(options, scenario, thread_count):
+    """Build the banks on all cores, once. Return the times of the bare search."""
+    path = options.directory / "search-seconds.npy"
+    if not path.exists():
+        storage_count = min(options.node_count, 3) | 1
+        scoring_count = max(options.node_count - storage_count, 0)
+        with open_cluster(options, storage_count, scoring_node_count=scoring_count) as opened:
+            for index in range(scenario.part_type_count):
+                fill_part_types(scenario, opened[1], [index], min(thread_count, 8))
+            client = opened[0].create_client()
+            np.save(path, measure_search_seconds(client, scenario, thread_count))
+    return np.load(path)
+
+
+def measure_rate(options, scenario, search_seconds, cores):
+    """Return the figures, and a message for each wrong answer."""
+    size, core_count = options.cores_per_node, options.node_count * options.cores_per_node
+
+    def pin_node(index):
+        return ["taskset", "-c", ",".join(map(str, cores[index * size : (index + 1) * size]))]
+
+    with open_cluster(options, command_prefix=pin_node) as (cluster, config):
+        os.sched_setaffinity(0, cores[core_count:])
+        admin, figures = cluster.create_client(), {}
+        initial_rate = options.initial_rate or 0.3 * core_count / search_seconds.mean()
+        with OpenLoad(admin, config, scenario, cores[core_count:]) as load:
+            process_ids = map(cluster.get_process_id, range(cluster.node_count))
+            trials = Trials(load, process_ids, options.trial_seconds)
+            for _ in range(1 if options.node_count == 1 else 3):  # Replicas follow the demand.
+                trials.run_trial(0.8 * initial_rate, "warm-up")
+            with run_merges(admin, scenario) as versions:
+                if options.rates:
+                    rate = max([0.0, *filter(trials.run_trial, options.rates)])
+                else:
+                    rate = find_highest_rate(trials.run_trial, initial_rate)
+                if options.overload:
+                    share, p99_ms = trials.measure_overload(rate or initial_rate)
+                    figures = {"overload_share": share, "overload_p99_ms": p99_ms}
+                version_count = len(versions)
+        violations = load.violations
+        for name, answers in () if options.skip_scan else load.answers.items():
+            violations += check_answers(admin, name, answers, len(cores) - core_count)
+    return violations, figures | {
+        "search_ms": 1000 * search_seconds.mean(),
+        "queue_limit": simulate_queue_limit(search_seconds, core_count),
+        "node_cpu_ms": trials.results[rate]["node_cpu_ms"] if rate else math.nan,
+        "versions": version_count,
+        "wrong": len(violations),
+        "rate": rate,
+        "rate_per_core": rate / core_count,
+    }
+
+
+def main():
+    sys.stdout.reconfigure(line_buffering=True)
+    options, cores = parse_options(), sorted(os.sched_getaffinity(0))
+    scenario = create_scenario(
+        options,
+        part_type_count=options.part_type_count,
+        upload_period_seconds=options.upload_period_seconds,
+    )
+    with tempfile.TemporaryDirectory(prefix="refbank-benchmark-") as directory:
+        options.directory = options.directory or Path(directory)
+        search_seconds = fill_banks(options, scenario, len(cores))
+        if options.fill_only:
+            return
+        violations, figures = measure_rate(options, scenario, search_seconds, cores)
+    print(*violations[:5], sep="\n")
+    print("RESULT", *(f"{name}={value:.4g}" for name, value in figures.items()))
+    sys.exit(bool(violations))
+
+
+if __name__ == "__main__":
+    main()

@@ -197,12 +197,14 @@ def published_bank(admin_client):
 
 @pytest.fixture
 def assert_nothing_stored(shared_cluster, admin_client):
+    from refbank.testing.directories import find_part_type_directory
+
     def check_part_type(name):
         (status,) = [p for p in admin_client.get_status().part_types if p.part_type.name == name]
         assert (status.version, status.pending_count) == (0, 0)
         for index in range(shared_cluster.node_count):
             blob_directory = (
-                shared_cluster.get_data_directory(index) / "part-types" / name / "blobs"
+                find_part_type_directory(shared_cluster.get_data_directory(index), name) / "blobs"
             )
             assert list(blob_directory.glob("*")) == []
 

@@ -188,7 +188,6 @@ def test_a_station_resends_to_a_lost_part_type_that_reused_a_name(
             open_station(station_id="s0", state_directory="deleted")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup lacks later deletions")
 def test_a_station_of_a_part_type_deleted_after_the_backup_resends_nothing(
     cli, old_cluster, create_rows
 ):
@@ -203,8 +202,8 @@ def test_a_station_of_a_part_type_deleted_after_the_backup_resends_nothing(
     with LocalCluster("restored", 1) as cluster:
         cli.read_text("restore", "backup", "-c", cluster.client_config_path)
         (client := cluster.create_client()).create_part_type("door", 16)
-        with Station(client, "door", station_id="s1", state_directory="state") as station:
-            station.sync_contributions()
+        with pytest.raises(NotFoundError, match="new state_directory"):
+            Station(client, "door", station_id="s1", state_directory="state")
         assert client.list_station_changes("door", "s1", after_version=0) == []
 
 
@@ -265,7 +264,8 @@ def test_pruning_precedes_the_copying(
         cli.read_text("backup", "backup")
     monkeypatch.setattr(backup, "download_missing_blob", fail_download)
     assert "No space" in cli.read_error("backup", "backup", "--prune-deleted")
-    assert [path.name for path in Path("backup/part-types").iterdir()] == ["hood"]
+    kept_id = client.get_part_type("hood").part_type_id
+    assert [path.name for path in Path("backup/part-types").iterdir()] == [kept_id]
     index = read_backup_index(Path("backup"))
     assert [entry.part_type.name for entry in index.entries] == ["hood"]
     assert (index.deleted_entries, index.tombstones) == ((), (tombstone,))
@@ -301,7 +301,7 @@ def test_backup_completes_if_a_part_type_is_deleted_meanwhile(
     index = read_backup_index(Path("backup"))
     assert {entry.part_type.name: entry.digest for entry in index.entries} == expected
     assert [entry.part_type for entry in index.entries] == client.list_part_types()
-    assert [tombstone.part_type_id for tombstone in index.tombstones] == ["door"]
+    assert [tombstone.name for tombstone in index.tombstones] == ["door"]
     assert [entry.digest for entry in index.deleted_entries] == [deleted_head.digest]
     for entry in (*index.entries, *index.deleted_entries):
         list_entry_blobs(Path("backup"), entry, verify=True)

@@ -91,7 +91,7 @@ def test_a_discard_that_a_node_failure_interrupts_can_be_repeated(cli, cluster, 
     wait_until_listed(client, orphan_ids)
     cluster.kill_node(2)
     # The node was killed after it had deleted the first of the requested copies.
-    (directory,) = cluster.get_data_directory(2).glob("*/door/entries")
+    (directory,) = cluster.get_data_directory(2).glob("*/door@*/entries")
     copies = EntryCopies(directory.parent)
     copies.delete_entries(
         [entry for entry in copies.list_entries() if get_contribution_id(entry) == orphan_ids[0]]
@@ -196,7 +196,7 @@ def test_deleting_a_recreated_part_type_keeps_the_orphans(
     if not is_node_stopped:
         cluster.start_node(2)
         wait_until_listed(client, [receipt.contribution_id])
-    client.create_part_type("hood", 8, 1000, **LIMIT)
+    client.create_part_type("hood", 8, 1000, is_restored=True, restored_id=directory.name, **LIMIT)
     if has_own_data:
         rows = create_rows(10, 1)[:, :8].copy()
         own = client.submit_contribution("hood", rows, station_id="t", sequence=0, **UPLOAD)
@@ -322,7 +322,7 @@ def test_discarding_the_orphans_of_a_lost_part_type_keeps_its_removals(cli, clus
     client = cluster.create_client()
     wait_until(lambda: all(node.admitted for node in client.get_status().nodes[:3]), **LIMIT)
     cluster.stop_node(0)
-    client.create_part_type("hood", 16, 1000, **LIMIT)
+    lost_id = client.create_part_type("hood", 16, 1000, **LIMIT).part_type_id
     ids = [publish_rows(seed)[0] for seed in (0, 1)]
     selection = RowSelection(contribution_id=ids[0], row_indices=(0, 1, 2))
     client.withdraw_rows("hood", [selection], reason="defect", **LIMIT)
@@ -333,7 +333,7 @@ def test_discarding_the_orphans_of_a_lost_part_type_keeps_its_removals(cli, clus
 
     def discard_orphans():  # The answering node may not see node-2 as live yet.
         client.discard_orphans("hood", ids, **LIMIT)
-        return not read_all_copies(cluster.get_data_directory(2)).entries["hood"]
+        return not read_all_copies(cluster.get_data_directory(2)).entries[lost_id]
 
     wait_until(discard_orphans, **LIMIT)
     client.create_part_type("hood", 16, 1000, **LIMIT)

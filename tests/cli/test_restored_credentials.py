@@ -38,7 +38,7 @@ def test_a_token_for_a_later_part_type_does_not_reach_the_restored_one(
     admin = old_cluster.create_client()
     cli.read_text("backup", "backup")
     first_token = issue_token(admin)
-    admin.delete_part_type("door")
+    first_id = admin.delete_part_type("door").part_type_id
     admin.create_part_type("door", 16)
     second_token = issue_token(admin)
     reader_token = admin.create_credential("reader", "r1", part_types=["door", "hood"]).token
@@ -53,7 +53,7 @@ def test_a_token_for_a_later_part_type_does_not_reach_the_restored_one(
         assert client.list_part_types() == [client.get_part_type("hood")]
         assert [item.part_type.name for item in reader.get_status().part_types] == ["hood"]
         for token in (first_token, issue_token(cluster.create_client())):
-            assert cluster.create_client(token).get_part_type("door").part_type_id == "door"
+            assert cluster.create_client(token).get_part_type("door").part_type_id == first_id
 
 
 @pytest.mark.parametrize("deleting_release", ["0.5.0", "0.4.0"])

@@ -19,7 +19,7 @@ from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, Una
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.withdrawals import RowSelection
-from refbank.server.archive.entry_copies import read_all_copies
+from refbank.server.archive.entry_copies import EntryCopies, read_all_copies
 from refbank.server.cluster.catalog import Catalog
 from refbank.testing import LocalCluster, NodeSpec, waiting
 from refbank.testing.directories import find_part_type_directory
@@ -82,9 +82,10 @@ def wait_until_stored(cluster, indices, name, version):
     for index in indices:
         with Client([cluster.endpoints[index]], cluster.admin_token) as client:
             client.get_manifest(name, version, **LIMIT)
+            key = client.get_part_type(name).part_type_id
         directory = cluster.get_data_directory(index)
-        wait_until(lambda: name in read_all_copies(directory).initialized_names)  # noqa: B023
-        wait_until(lambda: not read_all_copies(directory).entries[name])  # noqa: B023
+        wait_until(lambda: key in read_all_copies(directory).initialized_names)  # noqa: B023
+        wait_until(lambda: not read_all_copies(directory).entries[key])  # noqa: B023
 
 
 def kill_nodes(cluster, indices=(0, 1, 2)):
@@ -232,7 +233,7 @@ def test_recovery_checks_the_blobs_of_another_storage_group(open_cluster, tmp_pa
         wait_until_stored(cluster, [1], "a", 1)
         (tmp_path / "no-merges").touch()
         receipt = submit_vectors(client, 2)
-        (entry,) = read_all_copies(directory).entries["a"]
+        (entry,) = EntryCopies(find_part_type_directory(directory, "a")).list_entries()
         if is_published:
             (tmp_path / "no-merges").unlink()
             client.wait_until_published(receipt, **LIMIT)
@@ -348,7 +349,7 @@ def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
         kill_nodes(cluster)
         delete_store(cluster)
         directory = cluster.get_data_directory(0)
-        blob = read_all_copies(directory).entries["a"][0].blob
+        blob = EntryCopies(find_part_type_directory(directory, "a")).list_entries()[0].blob
         (find_part_type_directory(directory, "a") / "blobs" / blob).write_bytes(b"corrupt")
         for index in (1, 2):
             shutil.rmtree(cluster.get_data_directory(index))

@@ -162,7 +162,7 @@ def test_a_scrape_succeeds_if_the_directory_of_a_part_type_cannot_be_created(tmp
         client.wait_until_published(
             client.submit_contribution("door", np.eye(4), station_id="s", sequence=1)
         )
-        (blob_directory,) = tmp_path.rglob("door/blobs")
+        (blob_directory,) = tmp_path.rglob("door@*/blobs")
         blob_directory.parent.with_name("hood").touch()  # `mkdir` fails, as on a full disk.
         client.create_part_type("hood", dimension=4)
         expected = {("refbank_station_bank_share_ratio", "door", "s"): 1}

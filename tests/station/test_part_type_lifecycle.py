@@ -155,7 +155,8 @@ def test_deletion_needs_confirmation_and_leaves_only_a_tombstone(line, cluster):
     client.score_patches(name, line.sample_patches(5))
     text = run_command(cluster, "part-type", "delete", name, expected_code=1)
     assert "version 1 with 1 contributions" in text and "--yes" in text
-    assert len(list_directories(cluster, name)) == 3
+    part_type_id = client.get_part_type(name).part_type_id
+    assert len(list_directories(cluster, part_type_id)) == 3
 
     run_command(cluster, "part-type", "delete", name, "--yes")
     assert name in run_command(cluster, "part-type", "list", "--deleted")
@@ -169,7 +170,9 @@ def test_deletion_needs_confirmation_and_leaves_only_a_tombstone(line, cluster):
     ):
         with pytest.raises(errors.NotFoundError, match="deleted"):
             call()
-    line.wait_until(lambda: not list_directories(cluster, name) and not list_loading_nodes(line))
+    line.wait_until(
+        lambda: not list_directories(cluster, part_type_id) and not list_loading_nodes(line)
+    )
     assert not [p for p in client.get_status().problems if name in p.subject]
     assert client.list_orphans() == []
 
@@ -311,11 +314,11 @@ def test_nodes_and_stations_that_missed_the_deletion_catch_up(clientless_line, m
             part = prepare_station(line, station)
         cluster.kill_node(2)
         cluster.pause_node(3)
-        line.client.delete_part_type(name)
+        deleted_id = line.client.delete_part_type(name).part_type_id
         line.create_part_type(capacity=1000)
         vectors = line.sample_patches(100, offset=5)
         version = line.publish_vectors(vectors)
-        assert list_directories(cluster, name)
+        assert list_directories(cluster, deleted_id)
 
         for index in (0, 1):
             cluster.kill_node(index)
@@ -335,7 +338,7 @@ def test_nodes_and_stations_that_missed_the_deletion_catch_up(clientless_line, m
                 station.sync_contributions()
             assert {record.version for record in station.list_verdicts(limit=9999)} == {None, 1}
             line.wait_until(lambda: fresh_station.inspect_part(part).version == version)
-        line.wait_until(lambda: not list_directories(cluster, name))
+        line.wait_until(lambda: not list_directories(cluster, deleted_id))
         line.wait_until(lambda: all(n.admitted for n in line.client.get_status().nodes))
         cluster.kill_node(0)
         assert line.publish_vectors(vectors + 1) == version + 1
@@ -382,7 +385,7 @@ def test_backup_and_restore_keep_ids_tombstones_and_retirement(private_line, pri
         with pytest.raises(errors.NotFoundError, match="now belongs"):
             line.open_station("new")
 
-    assert (backup / "part-types" / name).exists()
+    assert (backup / "part-types" / tombstone.part_type_id).exists()
     run_command(private_cluster, "backup", backup, "--prune-deleted")
     assert [path.name for path in (backup / "part-types").iterdir()] == [part_types[0].part_type_id]
 
@@ -409,5 +412,6 @@ def test_recovery_keeps_the_tail_of_a_reused_name(private_line, private_cluster)
         cluster.start_node(index)
     line.client.wait_until_published(receipt)
     assert len(line.export_bank()) == 25
-    line.wait_until(lambda: not list_directories(cluster, line.part_type))
+    (tombstone,) = line.client.list_deleted_part_types()
+    line.wait_until(lambda: not list_directories(cluster, tombstone.part_type_id))
     assert line.client.list_orphans() == []

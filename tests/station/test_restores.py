@@ -578,11 +578,6 @@ def test_a_station_that_adopted_no_version_resends_no_deleted_rows(
     assert clusters.sync_station(patches=line.sample_patches(1, offset=3))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(errors.NotFoundError, match="was deleted before a restore"),
-    reason="without a version, a restored part type equals a new one of its name",
-)
 def test_a_station_that_met_a_deletion_resends_to_a_restored_part_type_without_a_version(
     clientless_line, clusters
 ):

@@ -79,9 +79,13 @@ def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity) 
         return "descendant"
     if any(ancestor.cluster_id == observed.cluster_id for ancestor in stored.ancestors):
         return "foreign"
-    is_related = any(a.may_equal(b) for a in observed.ancestors for b in stored.list_lineage())
     is_later = observed.restored_at_ms > stored.started_at_ms
-    return "descendant" if is_related and is_later else "foreign"
+    return "descendant" if shares_history(stored, observed) and is_later else "foreign"
+
+
+def shares_history(stored: ClusterIdentity, observed: ClusterIdentity) -> bool:
+    """Return whether `observed` was restored from `stored`, or from one of its ancestors."""
+    return any(a.may_equal(b) for a in observed.ancestors for b in stored.list_lineage())
 
 
 def compute_authority_digest(ca_certificate: Path) -> str:

@@ -14,13 +14,17 @@ from refbank.station.disk_worker import DiskWorker
 
 
 class PartTypeBinding:
-    """Thread-safe. Every score and upload names `part_type_id`, and the nodes refuse another."""
+    """Thread-safe. Every score and upload names `part_type_id`, and the nodes refuse another.
+
+    `part_type_id` is None until the directory is bound, which is before its first upload.
+    """
 
     def __init__(self, database: Database, client: Client, deletion: DeletionRecord) -> None:
         self._database, self._client, self._deletion = database, client, deletion
         properties = database.read_properties()
-        self._name, self._is_unbound = properties.part_type, properties.is_part_type_unbound
-        self.part_type_id = properties.part_type_id or self._name
+        self._name = properties.part_type
+        stored_id = properties.part_type_id or self._name
+        self.part_type_id = None if properties.is_part_type_unbound else stored_id
         self._writer = DiskWorker("store the part type's ID")
 
     def close(self) -> None:
@@ -30,11 +34,11 @@ class PartTypeBinding:
         with self._database.update_properties() as properties:
             properties.part_type_id = part_type_id
             properties.is_part_type_unbound = part_type_id is None
-        self.part_type_id, self._is_unbound = part_type_id or self._name, part_type_id is None
+        self.part_type_id = part_type_id
 
     def bind_part_type(self, timeout_seconds: float) -> None:
         """Adopt the name's current part type, if it has one and the directory has none yet."""
-        if self._is_unbound:
+        if self.part_type_id is None:
             with contextlib.suppress(NotFoundError):
                 self.fetch_part_type(timeout_seconds)
 
@@ -44,7 +48,8 @@ class PartTypeBinding:
     def replace_lost_id(self, timeout_seconds: float) -> None:
         """Adopt the name's part type if the cluster has lost the directory's, not deleted it."""
         part_type = self._client.get_part_type(self._name, timeout_seconds=timeout_seconds)
-        if is_lost_id(part_type, self.part_type_id):  # or the node's catalog is outdated
+        if self.part_type_id is not None and is_lost_id(part_type, self.part_type_id):
+            # The node's catalog may be outdated.
             part_type = self._client.get_part_type(
                 self._name, from_quorum=True, timeout_seconds=timeout_seconds
             )
@@ -57,7 +62,7 @@ class PartTypeBinding:
 
     def fetch_part_type(self, timeout_seconds: float) -> PartType:
         """Raise NotFoundError if the directory's part type is deleted, even if its name exists."""
-        if self._is_unbound:
+        if self.part_type_id is None:
             # A node that has missed a deletion would bind the directory to the deleted ID.
             part_type = self._client.get_part_type(
                 self._name, from_quorum=True, timeout_seconds=timeout_seconds
@@ -66,13 +71,8 @@ class PartTypeBinding:
                 lambda: self._store_id(part_type.part_type_id), timeout_seconds
             )
             return part_type
-        try:
-            part_type = self._client.get_part_type(
-                self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
-            )
-        except NotFoundError as error:
-            if self.part_type_id == self._name:
-                self._deletion.record_error(self._name, error)
-            raise
+        part_type = self._client.get_part_type(
+            self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
+        )
         self._deletion.check_part_type(timeout_seconds)
         return part_type

@@ -32,7 +32,7 @@ class PartTypeClient:
     timeout_seconds: float  # of each call
 
     @property
-    def part_type_id(self) -> str:
+    def part_type_id(self) -> str | None:
         return self.part_type_binding.part_type_id
 
     def limit_timeout(self, options: CallOptions) -> PartTypeClient:

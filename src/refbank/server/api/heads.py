@@ -21,7 +21,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, Endpoint
 from refbank.server.cluster.member_announcements import MAX_CATALOG_BYTES
 from refbank.server.ingest.head_witness import HEAD_CHECKS_PATH
-from refbank.server.ingest.rollbacks import read_own_statement
+from refbank.server.ingest.rollbacks import read_own_statement, read_related_statement
 from refbank.server.node import Node
 
 
@@ -68,9 +68,11 @@ class HeadApi:
             get_cluster_id(node.catalog.identity),
             name,
         )
-        if statement is None:
-            return HeadCheck(outcome="obsolete")
-        return await node.rollbacks.check_head(statement, request[CREDENTIAL_KEY].subject)
+        if statement is not None:
+            return await node.rollbacks.check_head(statement, request[CREDENTIAL_KEY].subject)
+        if (statement := read_related_statement(head, node.catalog.identity, name)) is not None:
+            return await node.rollbacks.supersede_head(statement)
+        return HeadCheck(outcome="obsolete")
 
     async def check_node_heads(self, request: web.Request) -> web.Response:
         """Check another node's heads of the part types of this node's storage group."""

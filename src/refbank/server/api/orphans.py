@@ -10,7 +10,7 @@ from aiohttp import web
 from refbank.errors import NotFoundError
 from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.orphans import OrphanRequest
-from refbank.protocol.part_type_ids import parse_generation
+from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
 from refbank.server.api.requests import create_json_response, parse_parameters, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.archives import SHADOWED_ID_SUFFIX
@@ -63,14 +63,25 @@ class OrphanApi:
     async def list_orphans(self, _: web.Request) -> web.Response:
         return create_json_response(await self._orphans.list_orphans())
 
+    async def _resolve_request(self, request: web.Request) -> OrphanRequest:
+        """A request without an ID also selects the orphans of the name's lost first part type."""
+        name, message = _get_part_type(request), await _read_request(request)
+        if message.part_type_id is not None:
+            return message
+        orphans, requested_ids = await self._orphans.list_orphans(), set(message.contribution_ids)
+        listed = (item.part_type for item in orphans if item.contribution_id in requested_ids)
+        if (part_type_id := resolve_first_id(name, listed)) == name:
+            return message
+        return msgspec.structs.replace(message, part_type_id=part_type_id)
+
     async def restore_orphans(self, request: web.Request) -> web.Response:
-        node, message = self._node, await _read_request(request)
+        node, message = self._node, await self._resolve_request(request)
         archive = await node.archives.open_archive(_get_part_type(request))
         ingest = node.create_ingest(archive)
         return create_json_response(await self._orphans.restore_orphans(archive, ingest, message))
 
     async def discard_orphans(self, request: web.Request) -> web.Response:
-        name, message = _get_part_type(request), await _read_request(request)
+        name, message = _get_part_type(request), await self._resolve_request(request)
         return create_json_response(await self._orphans.discard_orphans(name, message))
 
     async def find_own_orphans(self, _: web.Request) -> web.Response:

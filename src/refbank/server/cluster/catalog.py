@@ -177,7 +177,7 @@ class Catalog:
     @property
     def has_had_disaster(self) -> bool:
         """Whether a restore or a recovery has built this catalog, which may have lost records."""
-        return keys.FIRST_VERSION in self._records
+        return self.position[0] > 0 or bool(self.identity and self.identity.ancestors)
 
     def add_removal_listener(self, forget_part_type: Callable[[str], object]) -> None:
         """Have it called with the name of each part type that is deleted, lost or retired, or

@@ -37,6 +37,14 @@ from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.storage.metadata import TransactionResult
 
 _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
+# The keys in which a part type without contributions can have removals.
+_REMOVAL_PREFIXES = (
+    keys.TAILS,
+    keys.UNMATCHED_RETRACTIONS,
+    keys.REJECTED_UPLOADS,
+    keys.DEFERRED_WITHDRAWALS,
+    keys.WITHDRAWN_APPROVALS,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -76,7 +84,7 @@ def _select_identity(
         )
     generation = compute_current_generation(tombstones)
     # A node of release 0.5.0 takes a request without an ID for one whose ID is the name.
-    is_random = generation > 1 or feature_level > FEATURE_LEVEL_0_6
+    is_random = generation > 1 or feature_level >= FEATURE_LEVEL_0_6
     return {
         "part_type_id": restored_id
         or (create_part_type_id(name, generation) if is_random else name),
@@ -101,7 +109,7 @@ async def _delete_unused_part_type(
         name,
         existing.part_type_id,
         f"the creation of {restored_id}",
-        must_be_empty=True,
+        is_replacement=True,
         ends_credentials=parse_generation(name, existing.part_type_id) != generation,
     )
     return True
@@ -243,17 +251,20 @@ async def delete_part_type(
     part_type_id: str,
     deleted_by: str,
     *,
-    must_be_empty: bool = False,
+    is_replacement: bool = False,
     ends_credentials: bool = True,
 ) -> Tombstone:
     """Replace all of the part type's metadata with a tombstone, in one transaction.
 
     Each node deletes its files once its catalog has the tombstone. A repeated call returns the
     same tombstone, and never deletes a later part type of that name.
+
+    With `is_replacement`, the part type must be empty, and its removals pass to its successor.
     """
     parse_generation(validate_name(name, "part_type"), part_type_id)
     key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
     checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name]
+    kept_prefixes = _REMOVAL_PREFIXES if is_replacement else ()
     pending_key, epoch_key = keys.PENDING + name, keys.CREATION_EPOCHS + name
     while True:
         snapshot = await coordinator.transact(reads=[*checked_keys, pending_key, epoch_key])
@@ -288,7 +299,7 @@ async def delete_part_type(
         conditions = {k: snapshot.get_revision(k) for k in checked_keys}
         if tombstone.was_empty:
             conditions[pending_key] = 0
-        elif must_be_empty:
+        elif is_replacement:
             raise ConflictError(
                 f"part_type={name!r} exists with part_type_id={part_type_id!r}, which has "
                 "contributions; `refbank part-type delete` discards them and frees the name"
@@ -296,7 +307,7 @@ async def delete_part_type(
         result = await coordinator.write_catalog(
             conditions,
             {key: msgspec.json.encode([*tombstones, tombstone])},
-            keys.list_part_type_keys(name),
+            [k for k in keys.list_part_type_keys(name) if not k.startswith(kept_prefixes)],
         )
         if result.succeeded:
             logger.warning("deleted a part type", extra={"fields": tombstone})

@@ -13,10 +13,12 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
-from refbank.errors import UnavailableError
-from refbank.protocol.heads import HeadCheck, HeadStatement, SignedHead, verify_head
-from refbank.protocol.identity import get_cluster_id
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.formats import DECODE_ERRORS
+from refbank.protocol.heads import HeadCheck, HeadStatement, SignedHead, read_statement, verify_head
+from refbank.protocol.identity import ClusterIdentity, get_cluster_id, shares_history
 from refbank.protocol.messages import Problem
+from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
@@ -61,6 +63,25 @@ def read_own_statement(
     return None
 
 
+def read_related_statement(
+    head: SignedHead, identity: ClusterIdentity | None, part_type: str
+) -> HeadStatement | None:
+    """Return the statement if it claims to be from another cluster with this one's history.
+
+    It is not verified: two restores of one backup have different keys, and do not know each other.
+    """
+    try:
+        statement = read_statement(head)
+        parse_generation(part_type, statement.part_type.part_type_id)
+    except (*DECODE_ERRORS, InvalidInputError):
+        return None
+    other = statement.cluster
+    if identity is None or other is None or other.cluster_id == identity.cluster_id:
+        return None
+    is_related = shares_history(other, identity) and statement.part_type.name == part_type
+    return statement if is_related else None
+
+
 def _has_version(archive: Archive | None, head: Head | None, statement: HeadStatement) -> bool:
     """The history index must have reached `head`."""
     if archive is None or head is None or statement.version > head.version:
@@ -86,6 +107,12 @@ class Rollbacks:
         await archive.catch_up(head)
         return archive
 
+    async def supersede_head(self, statement: HeadStatement) -> HeadCheck:
+        """Handle a head that a restore or a recovery has given up."""
+        lost = statement.part_type
+        self._coordinator.lost_part_types.record_request(lost.part_type_id, lost)
+        return HeadCheck(outcome="obsolete")
+
     async def check_head(self, statement: HeadStatement, reported_by: str) -> HeadCheck:
         """Look for the version in the history, and record a rollback if a quorum lacks it.
 
@@ -109,7 +136,7 @@ class Rollbacks:
                 return HeadCheck(outcome="present")
             first_version = decode_first_version(snapshot.records)
             if statement.version < first_version:  # A recovery has given it up.
-                return HeadCheck(outcome="obsolete")
+                return await self.supersede_head(statement)
             rollback = _decode_rollback(snapshot.records, name)
             if rollback is not None and rollback.version >= statement.version:
                 return HeadCheck(outcome="lost", message=describe_rollback(name, rollback))

@@ -295,7 +295,7 @@ def test_running_scoring_node_client_and_station_follow_siblings_and_a_chain(tmp
         receipt, client = fill_plant_cluster(cluster), cluster.create_client(site="plant")
         options = {"station_id": "s", "state_directory": tmp_path / "s", "scoring": scoring}
         with Station(client, "panel", **options) as station:
-            station.calibrate_threshold([sample_vectors(1)[:1]] * 9, 0.1)
+            station.calibrate_threshold(list(sample_vectors(1)[:9, None]), 0.1)
             assert station.inspect_part(DEFECT).outcome == "pass"
             run_on_cluster(cluster, "backup", tmp_path / "first")
             cluster_ids, versions = [client.get_cluster_identity().cluster_id], []
@@ -388,7 +388,7 @@ def test_station_and_backup_directory_name_a_rebuilt_cluster(tmp_path, scoring):
         old_id = client.get_cluster_identity().cluster_id
         run_on_cluster(cluster, "backup", tmp_path / "backup")
         with Station(client, "panel", **options) as station:
-            station.calibrate_threshold([sample_vectors(1)[:1]] * 9, 0.1)
+            station.calibrate_threshold(list(sample_vectors(1)[:9, None]), 0.1)
             station.add_approved_patches(sample_vectors(2))
             reinstall_storage_nodes(cluster, [0])
             start_nodes(cluster, [0])

@@ -206,7 +206,7 @@ def test_a_bank_that_lacks_every_patch_is_refused_in_two_dimensions(line, offset
 
 
 @pytest.mark.parametrize("noise", [0, 0.003])
-@pytest.mark.parametrize(("distinct_count", "background_count"), [(1, 0), (5, 0), (99, 80)])
+@pytest.mark.parametrize(("distinct_count", "background_count"), [(5, 0), (99, 80)])
 def test_repeated_parts_and_uniform_backgrounds_calibrate(
     line, noise, distinct_count, background_count
 ):
@@ -268,8 +268,34 @@ def test_parts_of_tiny_spread_calibrate_once_the_bank_resolves_them(line):
         assert station.inspect_part(defect).outcome == "fail"
 
 
-@pytest.mark.xfail(strict=True, reason="copies of one image show nothing of the bank's density")
 def test_copies_of_one_part_that_the_bank_lacks_are_refused(line):
     parts = [-Product(line, 30).sample_patches(np.arange(100) % 10)] * 99
     with line.open_station() as station, pytest.raises(errors.InvalidInputError, match="too young"):
         station.calibrate_threshold(parts)
+
+
+@pytest.mark.parametrize("noise", [0, 0.001, 0.04])
+@pytest.mark.parametrize(("image_count", "other_count"), [(1, 0), (2, 0), (1, 3)])
+def test_the_images_of_a_frozen_camera_are_refused(line, noise, image_count, other_count):
+    """Distinct parts have the noise 0.1. The others are blank, so they are set aside."""
+    product, rng = Product(line, 10), np.random.default_rng(0)
+    product.approve_all_kinds()
+    parts = np.array(product.sample_parts(image_count))[np.arange(99) % image_count]
+    parts = parts + rng.normal(0, noise, parts.shape)
+    parts[:other_count] = rng.normal(0, 0.001, (other_count, 100, 32))
+    with line.open_station() as station:
+        with pytest.raises(errors.InvalidInputError, match=r"copies of one or two images.*frozen"):
+            station.calibrate_threshold(parts)
+        assert station.get_state().calibration is None
+        assert station.calibrate_threshold(parts, allow_young_bank=True).has_young_bank
+
+
+@pytest.mark.parametrize(("noise", "camera_offset"), [(0.1, 0), (0.1, 0.1), (0.001, 0)])
+def test_a_repeatable_line_calibrates(line, noise, camera_offset):
+    """Each position has its own kind of patch, and the bank may be another camera's."""
+    rng = np.random.default_rng(0)
+    parts = KINDS[:100] + rng.normal(0, noise, (119, 100, 32))
+    line.client.create_part_type(line.part_type, dimension=32, capacity=100_000)
+    line.publish_vectors(np.concatenate(parts[99:]))
+    with line.open_station() as station:
+        assert station.calibrate_threshold(parts[:99] + camera_offset).has_young_bank is False

@@ -147,7 +147,8 @@ def _find_reported_problems(
             subject=subject,
             message=f"The bank of {part_type} lacks patches of many calibration parts of station "
             f"{received.station_id}, so that station may pass defects or reject normal parts. "
-            "Approve more parts there; its threshold then recovers by itself.",
+            "Approve more parts there; its threshold then recovers by itself, unless its "
+            "calibration parts are copies of one image.",
         )
     yield from _find_defect_problems(part_type, received)
     yield from _find_sync_problems(part_type, received)

@@ -48,6 +48,12 @@ _YOUNG_BANK_MESSAGE = (
     "holds too few rows, so defects pass or normal parts fail too often. Approve more parts (and "
     "raise the capacity of a full bank), check that no calibration image is blank"
 )
+_COPIES_MESSAGE = (
+    "normal_parts are copies of one or two images, apart from noise and outliers, so their "
+    "threshold would pass defects or reject normal parts. Check that the camera is not frozen, and "
+    "pass images of different parts. If they are different, version %d of the bank is too young "
+    "for this camera: approve some of its parts"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -114,6 +120,10 @@ class Threshold:
             # Verdicts still use the replica's current version while the next one is prepared.
             self.bounds = dict([*list(self.bounds.items())[-1:], (version, bound)])
         return min(bound, self.max_value)
+
+
+def _describe_young_bank(parts: HeldOutParts, calibration: Calibration) -> str:
+    return (_COPIES_MESSAGE if parts.are_copies else _YOUNG_BANK_MESSAGE) % calibration.version
 
 
 def read_stored_calibration(
@@ -230,7 +240,7 @@ class Calibrator:
         if calibration.needs_recalibration and not (previous and previous.needs_recalibration):
             logger.warning("the threshold is capped; call calibrate_threshold: %s", calibration)
         if calibration.has_young_bank and not (replaced and replaced.calibration.has_young_bank):
-            logger.warning(_YOUNG_BANK_MESSAGE, calibration.version)
+            logger.warning("%s", _describe_young_bank(parts, calibration))
         self._on_change()
 
     @contextlib.contextmanager
@@ -273,8 +283,7 @@ class Calibrator:
             calibration = self._compute_calibration(parts, bank, None)
             if calibration.has_young_bank and not options.allow_young_bank:
                 raise InvalidInputError(
-                    _YOUNG_BANK_MESSAGE
-                    % calibration.version
+                    _describe_young_bank(parts, calibration)
                     + ", wait until they are published, and calibrate again; or override this "
                     "check with allow_young_bank=True"
                 )

@@ -19,6 +19,7 @@ from refbank.station.calibration.part_model import (
     summarize_part,
 )
 from refbank.station.calibration.parts_file import PartsFile, PartsReader
+from refbank.station.calibration.repeated_images import has_too_few_images
 from refbank.station.calibration.sparse_bank import (
     is_bank_sparse,
     is_uncovered_blank,
@@ -89,6 +90,7 @@ class HeldOutParts:
             self._outlier_indices = stored.outlier_indices
         self._late_indices = [] if stored is None else stored.late_outlier_indices
         self._has_young_bank = None if stored is None else stored.has_young_bank
+        self.are_copies = False  # of one or two images, which counts as a young bank
         self._reader, row_count = PartsReader(directory, file), sum(file.patch_counts)
         self._starts = np.cumsum([0, *file.patch_counts[:-1]])
         self._bounds = np.full(row_count, np.inf, np.float32)
@@ -240,7 +242,10 @@ class HeldOutParts:
             check_not_stopping(stopping)
             return self._reader.read_rows(indices)
 
-        if self._has_blank_threshold_part():
+        included = select_part_indices(self._list_included_indices())
+        included_parts = [self._list_row_indices(index) for index in included]
+        self.are_copies = has_too_few_images(included_parts, self._bounds, read_rows)
+        if self.are_copies or self._has_blank_threshold_part():
             return True
         is_full = functools.cache(lambda: _is_full(bank, version))
         parts = self._select_distinct_parts(np.flatnonzero(~self._find_unlike_parts()))
@@ -259,9 +264,7 @@ class HeldOutParts:
         )
         if is_bank_young(patches, self._bounds[other_indices], threshold, is_full):
             return True
-        included = select_part_indices(self._list_included_indices())
-        parts = [self._list_row_indices(index) for index in included]
-        return is_bank_sparse(measure_probes(parts, self._bounds, read_rows), is_full)
+        return is_bank_sparse(measure_probes(included_parts, self._bounds, read_rows), is_full)
 
     def _compute_highest_scores(
         self, bank: PartTypeClient, version: int, stopping: threading.Event

@@ -1,6 +1,7 @@
 """One copy of a bank's files for all stations of a PC, none of which has to trust another."""
 
 import asyncio
+import errno
 import os
 import threading
 import time
@@ -33,6 +34,19 @@ async def test_corrupt_file_of_a_peer_is_downloaded_instead(tmp_path):
     await SharingSource(source, blobs, registry).fetch_blobs([intact, corrupt])
     source.fetch_blobs.assert_called_once_with([corrupt])
     assert blobs.list_digests() == [intact]
+
+
+async def test_blobs_are_copied_between_mounts_after_the_disk_space_check(tmp_path, monkeypatch):
+    (blobs, registry), (other_blobs, _) = open_store(tmp_path, "a"), open_store(tmp_path, "b")
+    intact, corrupt = other_blobs.write([bytes(3 * 2**20)]), other_blobs.write([b"corrupt"])
+    corrupt_in_place(other_blobs.get_path(corrupt))
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "Cross-device link")))
+    sharing_source = SharingSource(source := AsyncMock(), blobs, registry)
+    assert await sharing_source.link_blobs([intact]) == [intact]
+    await sharing_source.fetch_blobs([intact, corrupt, "0" * 64])
+    source.fetch_blobs.assert_called_once_with([corrupt, "0" * 64])
+    assert [path.name for path in blobs.directory.iterdir() if path.is_file()] == [intact]
+    assert blobs.verify(intact)
 
 
 async def test_station_works_alone_without_a_writable_registry(tmp_path):

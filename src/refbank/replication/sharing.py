@@ -1,8 +1,9 @@
-"""Lets the stations of one PC find each other, so that they download and store each blob once.
+"""Lets the stations of one PC find each other, so that they download each blob once.
 
 Each station keeps a complete replica in its own state directory, made of hard links to the same
-files. Nothing here is trusted or durable: what another station offers is checked against its
-digest, and after any failure a station fetches its own copy.
+files, or of copies where no link is possible, as between two bind mounts. Nothing here is trusted
+or durable: what another station offers is checked against its digest, and after any failure a
+station fetches its own copy.
 """
 
 from __future__ import annotations
@@ -21,6 +22,7 @@ import msgspec
 import psutil
 from blake3 import blake3
 
+from refbank.errors import UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
@@ -31,6 +33,7 @@ from refbank.thread_pool import ThreadPool
 
 SHARING_DIRECTORY_VARIABLE = "REFBANK_SHARING_DIRECTORY"
 LOCK_POLL_SECONDS = 0.02
+_COPY_BYTES = 2**20
 _LOCK_REFRESH_SECONDS = 1.0
 _STALLED_LOCK_SECONDS = 5.0
 _PROGRESS_TIMEOUT_SECONDS = 30.0  # A download may first wait for a relay, or compute codes.
@@ -132,7 +135,7 @@ class HostRegistry:
             logger.warning("this replica is not shared with other stations: %s", error)
 
     def list_peers(self) -> list[Peer]:
-        """Return the registered replicas that a hard link may reach, this one included."""
+        """Return the replicas on this one's file system, itself included. Others may stall."""
         with contextlib.suppress(OSError):
             peers = filter(None, map(_read_peer, self._directory.glob(f"{self._prefix}-*")))
             return [peer for peer in peers if peer.device in (None, self._own.device)]
@@ -178,20 +181,39 @@ class SharingSource:
                         sync_directory(blobs.directory)
         return [digest for digest in digests if digest not in blobs]
 
+    def _copy_blobs(self, digests: list[str]) -> list[str]:
+        blobs = self._blobs
+        for peer in self._registry.list_peers():
+            for digest in [digest for digest in digests if digest not in blobs]:
+                with (
+                    contextlib.suppress(OSError, UnavailableError),  # The latter if it is corrupt.
+                    Path(peer.blob_directory, digest).open("rb") as file,
+                    contextlib.closing(blobs.create_writer()) as writer,
+                ):
+                    while chunk := file.read(_COPY_BYTES):
+                        writer.write(chunk)
+                    writer.commit(digest)
+        return [digest for digest in digests if digest not in blobs]
+
     async def link_blobs(self, digests: Iterable[str]) -> list[str]:
-        """Take what the other replicas have, and return the digests that are still absent."""
+        """Take what needs no disk space from the other replicas, and return the absent digests."""
         if missing := await asyncio.to_thread(self._blobs.find_missing, list(digests)):
             return await run_at_low_priority(lambda: self._link_blobs(missing))
         return []
 
+    async def _take_blobs(self, digests: Iterable[str]) -> list[str]:
+        if missing := await self.link_blobs(digests):
+            return await run_at_low_priority(lambda: self._copy_blobs(missing))
+        return []
+
     async def fetch_blobs(self, digests: Iterable[str]) -> None:
-        if not (missing := await self.link_blobs(digests)):
+        if not (missing := await self._take_blobs(digests)):
             return
         lock = self._registry.create_lock(self._lock_name, self._read_progress)
         try:
             while await self._run_lock_operation(lock.try_acquire) is False:
                 await asyncio.sleep(LOCK_POLL_SECONDS)
-            if missing := await self.link_blobs(missing):
+            if missing := await self._take_blobs(missing):
                 await self._source.fetch_blobs(missing)
         finally:
             await self._run_lock_operation(lock.release)

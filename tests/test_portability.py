@@ -2,11 +2,13 @@
 no process needs an optional feature of the system."""
 
 import asyncio
+import errno
 import json
 import socket
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,6 +16,8 @@ from refbank.cli.main import COMMANDS, POSIX_COMMANDS, main
 from refbank.concurrency import run_coroutine
 from refbank.errors import ConflictError
 from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
+from refbank.storage.blob_files import BlobFile
+from refbank.storage.blobs import BlobStore
 from refbank.system import files
 from refbank.testing import LocalCluster
 
@@ -134,3 +138,36 @@ def test_rename_on_windows_waits_a_bounded_time_for_a_reader(tmp_path, monkeypat
             files.write_file_atomically(path, b"new")
     assert path.read_bytes() == (b"new" if refusal_count == 2 else b"old")
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize(
+    ("number", "filename", "winerror", "expected"),
+    [
+        (errno.EACCES, None, None, True),  # a read that fails with ERROR_CRC
+        (errno.EINVAL, None, None, True),  # one that fails with ERROR_IO_DEVICE
+        (errno.EINVAL, "blob", 1392, True),  # a stat that fails with ERROR_FILE_CORRUPT
+        (errno.EACCES, "blob", None, False),  # an open while a virus scanner has the file
+        (errno.EACCES, "blob", 32, False),  # ERROR_SHARING_VIOLATION
+        (errno.EMFILE, "blob", None, False),
+    ],
+)
+def test_media_errors_of_windows_are_recognized(monkeypatch, number, filename, winerror, expected):
+    error = OSError(number, "failed", filename)
+    if winerror is None:
+        assert not files.is_media_error(error)
+    else:
+        error.winerror = winerror
+    monkeypatch.setattr(files, "_IS_WINDOWS", True)
+    assert files.is_media_error(error) == expected
+
+
+def test_a_blob_with_a_bad_sector_on_windows_is_fetched_again(tmp_path, monkeypatch):
+    def open_bad_file(path):
+        file = Mock(read=Mock(side_effect=OSError(errno.EACCES, "Permission denied")))
+        return BlobFile(file, 0, 7, None)
+
+    digest = (blobs := BlobStore(tmp_path)).write([b"content"])
+    monkeypatch.setattr(files, "_IS_WINDOWS", True)
+    monkeypatch.setattr(BlobFile, "open_file", open_bad_file)
+    assert not blobs.verify(digest)
+    assert blobs.find_missing([digest]) == [digest]

@@ -28,6 +28,11 @@ except ImportError:  # Windows
 _IS_WINDOWS = sys.platform == "win32"
 _O_OBTAIN_DIR = 0x2000  # lets the C runtime of Windows open a directory
 _OPEN_FILE_RETRY_DELAYS_SECONDS = (0.01, 0.02, 0.05, 0.1, 0.3, 0.5)
+# A bad sector; and a checksum or a structure that the file system finds corrupt (EUCLEAN).
+_MEDIA_ERRNOS = (errno.EIO, errno.EBADMSG, getattr(errno, "EUCLEAN", errno.EIO))
+# ERROR_CRC, _SECTOR_NOT_FOUND, _READ_FAULT, _DATA_CHECKSUM_ERROR, _DEVICE_HARDWARE_ERROR,
+# _IO_DEVICE, _FILE_CORRUPT and _DISK_CORRUPT
+_WINDOWS_MEDIA_ERRORS = (23, 27, 30, 323, 483, 1117, 1392, 1393)
 LOCK_FILE_NAME = "lock"
 
 _lock_descriptors: set[int] = set()
@@ -36,9 +41,17 @@ _lock_descriptors: set[int] = set()
 def is_media_error(error: BaseException) -> bool:
     """Return whether a read failed on the file's stored bytes, as on a bad sector.
 
-    Any other error, such as EMFILE or EACCES, says nothing about the file's content.
+    Any other error, such as EMFILE or a refused `open`, says nothing about the file's content.
     """
-    return isinstance(error, OSError) and error.errno == errno.EIO
+    if not isinstance(error, OSError):
+        return False
+    if (code := getattr(error, "winerror", None)) is not None:
+        return code in _WINDOWS_MEDIA_ERRORS
+    # The C runtime of Windows turns those codes into EACCES or EINVAL. Unlike the error of an
+    # `open`, that of a read names no file.
+    if _IS_WINDOWS and error.errno in (errno.EACCES, errno.EINVAL):
+        return error.filename is None
+    return error.errno in _MEDIA_ERRNOS
 
 
 def sync_file(path: Path) -> None:

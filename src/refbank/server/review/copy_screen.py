@@ -17,6 +17,7 @@ from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.review.cache_lock import CacheLock
 from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.review.removed_rows import MAX_REMOVAL_COUNT, Removal, RemovedRows
 from refbank.system.memory import release_free_memory
@@ -36,7 +37,7 @@ class CopyScreen:
     def __init__(self, archive: Archive, score_bank: ScoreBank) -> None:
         self._archive, self._store, self._score_bank = archive, archive.store, score_bank
         self._cache: tuple[object, RemovedRows | None] = (None, None)
-        self._cache_lock = asyncio.Lock()
+        self._cache_lock = CacheLock()
 
     async def _read_view(self) -> LedgerView:
         archive = self._archive
@@ -64,6 +65,12 @@ class CopyScreen:
         release_free_memory()
         return removed
 
+    async def _replace_cache(self, state: object) -> RemovedRows | None:
+        view = await self._read_view()
+        removed = await self._archive.fetcher.read_locally(self._read_removed_rows, view)
+        self._cache = (state, removed)
+        return removed
+
     async def _update_removed_rows(self) -> RemovedRows | None:
         """Read them again after each removal, and whenever the ledger's rows have doubled."""
         name, history = self._archive.name, self._store.history
@@ -73,12 +80,10 @@ class CopyScreen:
             return None
         magnitude = history.vector_count.bit_length()
         state = (pending, history.retracted_version, history.discard_count, magnitude)
-        async with self._cache_lock:
+        async with self._cache_lock.acquire():
             cached_state, removed = self._cache
             if state != cached_state or removed is None or not removed.has_rule:
-                view = await self._read_view()
-                removed = await self._archive.fetcher.read_locally(self._read_removed_rows, view)
-                self._cache = (state, removed)
+                removed = await self._cache_lock.run_update(self._replace_cache(state))
             return removed
 
     async def _search_bank(self, rows: Vectors) -> VectorIds:

@@ -17,6 +17,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Tail
+from refbank.server.review.cache_lock import CacheLock
 from refbank.server.review.copy_screen import CopyScreen, ScoreBank
 from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.review.outliers import Reference
@@ -66,7 +67,7 @@ class Screen:
         self._archive, self._name, self._store = archive, archive.name, archive.store
         self._coordinator, self._fetcher = archive.coordinator, archive.fetcher
         self._snapshot: _Snapshot | None = None
-        self._snapshot_lock = asyncio.Lock()
+        self._snapshot_lock = CacheLock()
 
     def _create_snapshot(self, tail: Tail) -> _Snapshot:
         head, removal_state = self._store.history.get_head(), self._get_removal_state()
@@ -105,16 +106,19 @@ class Screen:
         own = dataclasses.replace(snapshot.accepted, table=snapshot.view.exclude_retracted(table))
         return own.sample_station(snapshot.view.station_indices[station_id])
 
+    async def _replace_snapshot(self, tail: Tail) -> _Snapshot:
+        self._snapshot = await self._fetcher.read_locally(self._create_snapshot, tail)
+        return self._snapshot
+
     async def _update_snapshot(self, *, with_tail: bool) -> _Snapshot:
         """Return a recent snapshot, or `with_tail` one of the current head and tail."""
-        async with self._snapshot_lock:
+        async with self._snapshot_lock.acquire():
             snapshot, get_head = self._snapshot, self._store.history.get_head
             if snapshot and snapshot.reference and not with_tail and self._is_recent(snapshot):
                 return snapshot
             tail = await read_tail(self._archive)
             if snapshot is None or (snapshot.head, snapshot.tail) != (get_head(), tail):
-                snapshot = await self._fetcher.read_locally(self._create_snapshot, tail)
-                self._snapshot = snapshot
+                snapshot = await self._snapshot_lock.run_update(self._replace_snapshot(tail))
             return snapshot
 
     async def _assess_upload(

@@ -11,7 +11,8 @@ import sys
 import threading
 import time
 from collections.abc import Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
+from pathlib import Path
 from typing import TYPE_CHECKING, Any, ParamSpec, TypeVar
 
 from refbank.errors import UnavailableError
@@ -57,6 +58,17 @@ def hold_during_forks(lock: AbstractContextManager[Any]) -> None:
         os.register_at_fork(
             before=lock.__enter__, after_in_parent=release_lock, after_in_child=release_lock
         )
+
+
+def _is_in_page_fault(thread_id: int) -> bool:
+    """Return whether Linux has blocked the thread outside of any system call."""
+    for thread in threading.enumerate():
+        if thread.ident == thread_id:
+            with suppress(OSError):
+                return (
+                    Path(f"/proc/self/task/{thread.native_id}/syscall").read_bytes()[:3] == b"-1 "
+                )
+    return False
 
 
 class _SqliteCalls:
@@ -105,7 +117,10 @@ class _SqliteCalls:
             self._pause_deadlines[threading.get_ident()] = now + _PAUSE_SECONDS
             start_times = self._start_times.copy()
             start_times.pop(threading.get_ident(), None)  # It is in Python code, not in SQLite.
-            if all(now - start > _CALL_TIMEOUT_SECONDS for start in start_times.values()):
+            are_stalled = all(now - start > _CALL_TIMEOUT_SECONDS for start in start_times.values())
+            # A write to SQLite's mapped file on a frozen disk blocks the fork in the kernel anyway,
+            # and with the GIL, so that no other thread would return a verdict.
+            if are_stalled and not any(map(_is_in_page_fault, start_times)):
                 return
             time.sleep(_POLL_SECONDS)
 

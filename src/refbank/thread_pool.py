@@ -17,6 +17,7 @@ from concurrent.futures import Executor, Future
 from typing import Any, ParamSpec, TypeVar
 
 from refbank.forks import reset_after_forks
+from refbank.interrupts import make_interruptible
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -93,7 +94,7 @@ class ThreadPool(Executor):
         weakref.finalize(self, self._workers.request_stop).atexit = False
 
     def submit(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
-        future: Future[T] = Future()
+        future: Future[T] = make_interruptible(Future())
         workers = self._workers
         with workers.lock:
             if workers.is_closed:

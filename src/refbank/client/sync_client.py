@@ -17,6 +17,7 @@ import msgspec
 from refbank.client.async_client import AsyncClient
 from refbank.concurrency import create_event_loop, log_loop_error, stop_at_exit
 from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
+from refbank.interrupts import make_interruptible
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
 from refbank.protocol.heads import read_head_key
@@ -123,7 +124,7 @@ class Client:
         self._check_open()
         coroutine = call(self._async_client)
         try:
-            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+            future = make_interruptible(asyncio.run_coroutine_threadsafe(coroutine, self._loop))
         except RuntimeError:  # The event loop has been closed since the check.
             coroutine.close()
             self._check_open()

@@ -125,18 +125,7 @@ def test_an_old_disk_keeps_its_revocations(cli, old_cluster, is_repeated):
                 cluster.create_client(issued.token).list_credentials()
 
 
-@pytest.mark.parametrize(
-    "command",
-    [
-        "backup",
-        pytest.param(
-            "restore",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no record of its numbers survives"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("command", ["backup", "restore"])
 def test_a_second_restore_numbers_above_the_first_after_a_fast_clock(
     cli, old_cluster, monkeypatch, command
 ):
@@ -156,16 +145,7 @@ def test_a_second_restore_numbers_above_the_first_after_a_fast_clock(
     assert restore_backup("first-backup", "third") > version
 
 
-@pytest.mark.parametrize(
-    "version",
-    [
-        7,
-        pytest.param(
-            int(1000 * (NOW + LEAD_SECONDS)),
-            marks=pytest.mark.xfail(strict=True, reason="either clock may be the wrong one"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("version", [7, int(1000 * (NOW + LEAD_SECONDS))])
 def test_numbers_increase_after_a_head_from_a_fast_clock(version):
     first, second = (compute_unused_version(version, NOW + LEAD_SECONDS, NOW + s) for s in (0, 60))
     assert version < first < second

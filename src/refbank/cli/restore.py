@@ -4,10 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import itertools
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -125,10 +126,11 @@ async def _restore_entries(
     entries: Sequence[BackupEntry],
     credentials: Sequence[Credential],
     tombstones: Sequence[Tombstone],
-    min_first_version: int,
+    compute_first_version: Callable[[float], int],
 ) -> None:
     async with open_restore_client(config) as restore:
-        await restore.begin_restore(min_first_version)
+        cluster_now = await restore.begin_restore() / 1000
+        await restore.begin_restore(compute_first_version(cluster_now))
         await _restore_records(config, credentials, tombstones)
         for entry in entries:
             part_type = entry.part_type
@@ -206,9 +208,15 @@ def _read_heads(directory: Path, entries: Sequence[BackupEntry]) -> list[Manifes
     ]
 
 
-def _compute_first_version(directory: Path, stored: BackupIndex, restored: BackupIndex) -> int:
-    """Return a number above every version that the backup or this machine's clock suggests."""
-    now = time.time()
+def _compute_first_version(
+    directory: Path, stored: BackupIndex, restored: BackupIndex, cluster_now: float
+) -> int:
+    """Return a number above every version that the backup suggests.
+
+    This machine's clock counts only if the backup confirms that the cluster's is slow, since the
+    number from a fast clock would exceed that of a later restore.
+    """
+    now = max(cluster_now, time.time()) if cluster_now < stored.created_at else cluster_now
     versions = [e.version for e in stored.entries] + [t.next_version for t in stored.tombstones]
     # A time from a fast clock would give two restores the same number.
     known = [(max(versions, default=0), min(stored.created_at, now))]
@@ -331,7 +339,7 @@ def run_restore_command(
                     list(remaining.values()),
                     credentials,
                     index.tombstones,
-                    _compute_first_version(directory, stored_index, index),
+                    functools.partial(_compute_first_version, directory, stored_index, index),
                 )
             )
         else:  # The earlier run may have lacked an --old-data-directory.

@@ -42,6 +42,7 @@ from refbank.server.cluster.catalog import (
     Head,
     decode_first_version,
     decode_position,
+    extend_epoch_lineage,
 )
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import (
@@ -353,7 +354,7 @@ class _Recovery:
             **{key: msgspec.json.encode(head) for key, head in heads.items()},
             keys.MEMBERS: msgspec.json.encode(members),
             keys.EPOCH: str(epoch).encode(),
-            keys.EPOCH_NONCE: secrets.token_hex(8).encode(),
+            keys.EPOCH_NONCE: extend_epoch_lineage(update.records, epoch),
             keys.FIRST_VERSION: str(epoch).encode(),
             keys.CATALOG_CHANGED: b"1",
         }
@@ -379,6 +380,8 @@ class _Recovery:
         ]
         next_versions += [rollback.version + 1 for rollback in self._catalog.rollbacks.values()]
         next_versions.append(decode_first_version(old_records))
+        # A node ignores a catalog below its own, which may be from a recovery with a fast clock.
+        next_versions += [catalog.position[0] + 1 for catalog in self._node_catalogs.values()]
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
 
         # Every bank is published again, because a station's floor may be a lost version.

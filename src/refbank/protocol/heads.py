@@ -38,6 +38,7 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     # Each recovery draws a new one, and each restore a new cluster ID. Compare it only for
     # equality. None until every node of the cluster runs release 0.6.0.
     epoch: str | None = None
+    earlier_epochs: tuple[str, ...] = ()  # the last ones from which recoveries led to `epoch`
     # Within one epoch, it rises with each acknowledged removal, merged or not; 0 before the first.
     # None whenever `epoch` is. See removed_rows.py.
     removal_revision: int | None = None

@@ -61,7 +61,7 @@ class HeadApi:
         return create_json_response(await self._check_head(request, name, head))
 
     async def _check_head(self, request: web.Request, name: str, head: SignedHead) -> HeadCheck:
-        node = self._node
+        node, credential = self._node, request[CREDENTIAL_KEY]
         statement = read_own_statement(
             head,
             [key.public_key for key in node.keyring.private_keys],
@@ -69,9 +69,12 @@ class HeadApi:
             name,
         )
         if statement is not None:
-            return await node.rollbacks.check_head(statement, request[CREDENTIAL_KEY].subject)
+            is_from_node = credential.role in ("node", "scorer")
+            return await node.rollbacks.check_head(
+                statement, credential.subject, is_from_node=is_from_node
+            )
         if (statement := read_related_statement(head, node.catalog.identity, name)) is not None:
-            return await node.rollbacks.supersede_head(statement)
+            return await node.rollbacks.supersede_head(statement, credential.subject)
         return HeadCheck(outcome="obsolete")
 
     async def check_node_heads(self, request: web.Request) -> web.Response:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import itertools
 import logging
+import secrets
 import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -37,6 +38,7 @@ CATALOG_FORMAT_VERSION = 1
 SPLIT_REMOVAL_FEATURE_LEVEL = 2  # the parts of a split removal are not listed as withdrawals
 FEATURE_LEVEL_0_6 = 3  # the formats that release 0.6.0 adds, which a node of 0.5.0 cannot read
 FEATURE_LEVEL = FEATURE_LEVEL_0_6  # of this release
+_MAX_LINEAGE_LENGTH = 8  # Each signed head lists these epochs.
 
 logger = logging.getLogger(__name__)
 
@@ -97,10 +99,19 @@ def decode_epoch(records: Mapping[str, Record]) -> int:
     return int(records[keys.EPOCH].value) if keys.EPOCH in records else 0
 
 
-def format_epoch(records: Mapping[str, Record]) -> str:
-    """Return `HeadStatement.epoch`. A recovery by release 0.5.0 changes only the number."""
-    record = records.get(keys.EPOCH_NONCE)
-    return f"{decode_epoch(records)}-{record.value.decode() if record else ''}"
+def decode_epoch_lineage(records: Mapping[str, Record]) -> list[str]:
+    """Return the last values of `HeadStatement.epoch`, of which the current one is last."""
+    record, number = records.get(keys.EPOCH_NONCE), str(decode_epoch(records))
+    lineage = record.value.decode().split() if record else []
+    if not lineage or lineage[-1].partition("-")[0] != number:
+        lineage.append(number)  # The first epoch, or that of a recovery by release 0.5.0.
+    return lineage
+
+
+def extend_epoch_lineage(records: Mapping[str, Record], epoch: int) -> bytes:
+    """Return the lineage after a recovery that has chosen the number `epoch`."""
+    lineage = [*decode_epoch_lineage(records), f"{epoch}-{secrets.token_hex(8)}"]
+    return " ".join(lineage[-_MAX_LINEAGE_LENGTH:]).encode()
 
 
 def decode_identity(records: Mapping[str, Record]) -> ClusterIdentity | None:
@@ -149,6 +160,7 @@ class Catalog:
         self.tombstones: dict[str, Tombstone] = {}  # by part type ID
         self._tombstones_by_name: dict[str, list[Tombstone]] = {}
         self.feature_level = 0
+        self._epoch_lineage: tuple[str, ...] = ()  # empty below FEATURE_LEVEL_0_6
         self._removal_listeners: list[Callable[[str], object]] = []
         self.heads: dict[str, Head] = {}
         self.rollbacks: dict[str, Rollback] = {}
@@ -173,6 +185,11 @@ class Catalog:
     @property
     def members_revision(self) -> int:
         return get_members_revision(self._records)
+
+    @property
+    def epoch(self) -> str | None:
+        """See `HeadStatement.epoch`."""
+        return self._epoch_lineage[-1] if self._epoch_lineage else None
 
     @property
     def has_had_disaster(self) -> bool:
@@ -281,7 +298,8 @@ class Catalog:
             digest=digest,
             retracted_version=head.retracted_version if head else None,
             needs_confirmation=True,
-            epoch=format_epoch(self._records) if is_upgraded else None,
+            epoch=self.epoch,
+            earlier_epochs=self._epoch_lineage[:-1],
             removal_revision=(marker.revision if marker else 0) if is_upgraded else None,
         )
 
@@ -402,6 +420,10 @@ class Catalog:
         self.tombstones = {item.part_type_id: item for items in tombstones for item in items}
         level = self._records.get(keys.FEATURE_LEVEL)
         self.feature_level = int(level.value) if level else 0
+        if self.feature_level >= FEATURE_LEVEL_0_6:
+            self._epoch_lineage = tuple(decode_epoch_lineage(self._records))
+        else:
+            self._epoch_lineage = ()
         previous_heads, self.heads = self.heads, self._decode_prefix(keys.HEADS, Head)
         self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])

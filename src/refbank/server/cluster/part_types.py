@@ -204,10 +204,13 @@ async def update_part_type(
             return updated
 
 
-async def skip_lost_versions(coordinator: Coordinator, name: str, lost_version: int) -> None:
+async def skip_lost_versions(
+    coordinator: Coordinator, name: str, lost_version: int, *, republishes: bool = False
+) -> None:
     """Give the next version of an existing part type a number above `lost_version`.
 
     The number is chosen as in a recovery, since the version's vector IDs are derived from it.
+    With `republishes`, that version does not wait for a change of the ledger.
     """
     key, head_key = keys.PART_TYPES + name, keys.HEADS + name
     while True:
@@ -224,6 +227,7 @@ async def skip_lost_versions(coordinator: Coordinator, name: str, lost_version: 
         else:
             head = msgspec.structs.replace(head, next_version=next_version)
             puts = {head_key: msgspec.json.encode(head)}
+            puts |= {keys.PENDING + name: b"1"} if republishes else {}
         # Without its lease, a merge that has chosen its number cannot commit.
         conditions = {k: snapshot.get_revision(k) for k in (key, head_key)}
         await coordinator.write_catalog(conditions, puts, [keys.LEASES + name, keys.HOLDS + name])

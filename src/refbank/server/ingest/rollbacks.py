@@ -3,6 +3,9 @@
 No restored node can notice that. A station or another node can prove it with a head that this
 cluster signed and that a quorum no longer has. The proof is a catalog record, on whose absence
 every acknowledgement and commit of the part type is conditional. Only a recovery removes it.
+
+A head that a restore or a recovery has given up is no rollback. The cluster numbers its next
+version above it, since a station accepts no lower number.
 """
 
 from __future__ import annotations
@@ -13,6 +16,7 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
+from refbank.banks.version_numbers import MAX_CLAIMED_VERSION, compute_version_above_claim
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.heads import HeadCheck, HeadStatement, SignedHead, read_statement, verify_head
@@ -22,9 +26,18 @@ from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Head, Rollback, decode_first_version, decode_head
+from refbank.server.cluster.catalog import (
+    Head,
+    Rollback,
+    decode_epoch_lineage,
+    decode_first_version,
+    decode_head,
+    decode_part_type,
+)
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
+from refbank.server.cluster.lost_part_types import format_creation_command
+from refbank.server.cluster.part_types import skip_lost_versions
 from refbank.storage.metadata import Record
 
 logger = logging.getLogger(__name__)
@@ -92,6 +105,13 @@ def _has_version(archive: Archive | None, head: Head | None, statement: HeadStat
     return history.get_manifest_digest(statement.version) == statement.digest
 
 
+def _has_recovery_after(records: Mapping[str, Record], statement: HeadStatement) -> bool:
+    """Return whether the current epoch began with a recovery that did not lead to `statement`."""
+    epoch = decode_epoch_lineage(records)[-1]
+    is_ancestor = epoch in ("0", statement.epoch, *statement.earlier_epochs)
+    return statement.epoch is not None and not is_ancestor
+
+
 class Rollbacks:
     def __init__(self, coordinator: Coordinator, archives: Archives) -> None:
         self._coordinator, self._archives = coordinator, archives
@@ -107,17 +127,53 @@ class Rollbacks:
         await archive.catch_up(head)
         return archive
 
-    async def supersede_head(self, statement: HeadStatement) -> HeadCheck:
-        """Handle a head that a restore or a recovery has given up."""
-        lost = statement.part_type
+    async def supersede_head(self, statement: HeadStatement, reported_by: str) -> HeadCheck:
+        """Continue above a head that a restore or a recovery has given up."""
+        lost, catalog = statement.part_type, self._coordinator.catalog
         self._coordinator.lost_part_types.record_request(lost.part_type_id, lost)
+        head = catalog.heads.get(lost.name)
+        if lost.part_type_id not in catalog.tombstones and (
+            head is None or head.version <= statement.version
+        ):
+            await self._continue_above(statement, reported_by)
         return HeadCheck(outcome="obsolete")
 
-    async def check_head(self, statement: HeadStatement, reported_by: str) -> HeadCheck:
+    async def _continue_above(self, statement: HeadStatement, reported_by: str) -> None:
+        name, version = statement.part_type.name, statement.version
+        reads = [keys.PART_TYPES + name, keys.HEADS + name, keys.FIRST_VERSION]
+        records = (await self._coordinator.transact(reads=reads)).records
+        part_type, head = decode_part_type(records, name), decode_head(records, name)
+        if head is not None:
+            is_below = version < head.version or version + 1 < head.next_version
+            is_below |= head.digest == statement.digest
+        else:
+            first_version = part_type.first_version if part_type else 1
+            is_below = version < max(first_version, decode_first_version(records))
+        if is_below:
+            return
+        if version > MAX_CLAIMED_VERSION:
+            logger.error("ignoring version=%d of part_type=%r from %r", version, name, reported_by)
+        elif part_type is None:  # The station keeps its head, and presents it again.
+            command = format_creation_command(statement.part_type.part_type_id, statement.part_type)
+            raise UnavailableError(f"the cluster has lost part_type={name!r}; run `{command}`")
+        else:
+            logger.warning(
+                "part_type=%r continues above the lost version=%d, which %r holds",
+                *(name, version, reported_by),
+            )
+            await skip_lost_versions(
+                self._coordinator, name, compute_version_above_claim(version), republishes=True
+            )
+
+    async def check_head(
+        self, statement: HeadStatement, reported_by: str, *, is_from_node: bool
+    ) -> HeadCheck:
         """Look for the version in the history, and record a rollback if a quorum lacks it.
 
         Only committed versions are signed, so a quorum read that starts now must include it.
         Raises NotFoundError if its part type was deleted.
+
+        A node ignores catalogs below its own epoch, so its higher head always needs a recovery.
         """
         name, part_type_id = statement.part_type.name, statement.part_type.part_type_id
         coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
@@ -129,14 +185,15 @@ class Rollbacks:
         key = keys.ROLLBACKS + name
         while True:
             snapshot = await coordinator.transact(
-                reads=[keys.HEADS + name, keys.FIRST_VERSION, key]
+                reads=[keys.HEADS + name, keys.FIRST_VERSION, keys.EPOCH, keys.EPOCH_NONCE, key]
             )
             head = decode_head(snapshot.records, name)
             if _has_version(await self._open_archive(name, head), head, statement):
                 return HeadCheck(outcome="present")
-            first_version = decode_first_version(snapshot.records)
-            if statement.version < first_version:  # A recovery has given it up.
-                return await self.supersede_head(statement)
+            if statement.version < decode_first_version(snapshot.records) or (
+                not is_from_node and _has_recovery_after(snapshot.records, statement)
+            ):
+                return await self.supersede_head(statement, reported_by)
             rollback = _decode_rollback(snapshot.records, name)
             if rollback is not None and rollback.version >= statement.version:
                 return HeadCheck(outcome="lost", message=describe_rollback(name, rollback))

@@ -1,0 +1,144 @@
+"""No version number falls or repeats for a station, whatever the clocks of disasters said."""
+
+import shutil
+import subprocess
+import sys
+import time
+
+import msgspec
+import pytest
+
+from refbank.banks.version_numbers import MAX_CLAIMED_VERSION
+from refbank.client.restore import open_restore_client
+from refbank.concurrency import run_coroutine
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.heads import SignedHead, read_statement
+from refbank.testing import LocalCluster
+
+from .test_restores import clusters, take_snapshot  # noqa: F401
+
+LEAD_SECONDS = 30 * 86_400
+RECOVER_WITH_CLOCK = """
+import sys, time
+from refbank.__main__ import main
+time_ns, lead_seconds = time.time_ns, int(sys.argv.pop(1))
+time.time_ns = lambda: time_ns() + lead_seconds * 10**9
+main()
+"""
+
+
+def restore_with_fast_clock(clusters):  # noqa: F811
+    async def begin_restore():
+        config = read_config_file(clusters._cluster.client_config_path, ClientConfig)
+        async with open_restore_client(config) as restore:
+            await restore.begin_restore(int(1000 * (time.time() + LEAD_SECONDS)))
+
+    clusters.start_cluster()
+    run_coroutine(begin_restore())
+    clusters.run_command("restore", "backup")
+
+
+def wait_for_pass(line, station):
+    """Return the version of the first pass, once the station has stored its head."""
+    verdicts = []
+
+    def has_passed():
+        verdicts.append(station.inspect_part(line.sample_patches(20)))
+        return verdicts[-1].outcome == "pass"
+
+    line.wait_until(has_passed)
+    heads = station._components._heads
+    line.wait_until(
+        lambda: any(read_statement(head).version >= verdicts[-1].version for head in heads._heads)
+    )
+    return verdicts[-1].version
+
+
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_a_second_restore_continues_above_the_fast_clock_of_the_first(
+    clientless_line,
+    clusters,  # noqa: F811
+    scoring,
+):
+    line = clientless_line
+    clusters.run_command("backup", "backup")
+    restore_with_fast_clock(clusters)
+    lost_version = line.publish_vectors(line.sample_patches(1, offset=3))
+    lost_vector_id = line.get_head().next_vector_id
+    with clusters.open_station(scoring=scoring) as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        assert wait_for_pass(line, station) == lost_version
+    clusters.restore_backup("backup")
+    assert line.get_head().version < lost_version
+    with clusters.open_station(scoring=scoring) as station:
+        assert wait_for_pass(line, station) > lost_version
+    line.publish_vectors(line.sample_patches(1, offset=3))
+    assert line.client.list_contributions(line.part_type)[-1].first_vector_id > lost_vector_id
+
+
+def test_a_claim_cannot_exhaust_the_vector_ids(clientless_line, clusters):  # noqa: F811
+    def present_version(version):
+        encoded = msgspec.json.encode(msgspec.structs.replace(statement, version=version))
+        head = SignedHead(statement=encoded.decode(), signature="")
+        assert line.client.check_signed_head(line.part_type, head).outcome == "obsolete"
+        return line.publish_vectors(line.sample_patches(1, offset=3))
+
+    line = clientless_line
+    statement = read_statement(line.client.get_signed_head(line.part_type))
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    version = line.get_head().version
+    assert present_version(MAX_CLAIMED_VERSION + 1) == version + 1
+    assert present_version(MAX_CLAIMED_VERSION) > MAX_CLAIMED_VERSION
+    assert line.get_head().next_vector_id < 2**53
+
+
+@pytest.fixture
+def etcd_cluster(clientless_line, tmp_path):
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        clientless_line.client = cluster.create_client()
+        clientless_line.create_part_type()
+        clientless_line.publish_vectors(clientless_line.sample_patches(2000))
+        yield cluster
+
+
+def load_snapshot(cluster, snapshot_directory, lead_seconds=None):
+    """Start the node on a copy of the snapshot. With `lead_seconds`, recover it first."""
+    cluster.stop_node(0)
+    shutil.rmtree(cluster.get_data_directory(0))
+    subprocess.run(["cp", "-a", snapshot_directory, cluster.get_data_directory(0)], check=True)
+    if lead_seconds is not None:
+        arguments = ["cluster", "recover", "--config", cluster.get_config_path(0), "--yes"]
+        command = [sys.executable, "-c", RECOVER_WITH_CLOCK, str(lead_seconds), *arguments]
+        subprocess.run(command, check=True)
+    cluster.start_node(0)
+    cluster.wait_until_ready()
+
+
+def test_a_second_recovery_continues_above_the_fast_clock_of_the_first(
+    clientless_line, etcd_cluster, tmp_path
+):
+    line, cluster = clientless_line, etcd_cluster
+    take_snapshot(cluster, tmp_path / "snapshot")
+    load_snapshot(cluster, tmp_path / "snapshot", LEAD_SECONDS)
+    lost_version = line.publish_vectors(line.sample_patches(1, offset=3))
+    assert lost_version > 1000 * (time.time() + LEAD_SECONDS / 2)
+    with line.open_station(client=cluster.create_client()) as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        assert wait_for_pass(line, station) == lost_version
+        load_snapshot(cluster, tmp_path / "snapshot", 0)
+        line.wait_until(lambda: wait_for_pass(line, station) > lost_version)
+    assert "cluster_rolled_back" not in {p.kind for p in line.client.get_status().problems}
+
+
+def test_a_snapshot_from_between_two_recoveries_is_a_rollback(
+    clientless_line, etcd_cluster, tmp_path
+):
+    line, cluster = clientless_line, etcd_cluster
+    for name in ("first", "second"):
+        take_snapshot(cluster, tmp_path / name)
+        load_snapshot(cluster, tmp_path / name, 0)
+    line.publish_vectors(line.sample_patches(1, offset=3))
+    head = line.client.get_signed_head(line.part_type)
+    load_snapshot(cluster, tmp_path / "second")
+    assert line.client.check_signed_head(line.part_type, head).outcome == "lost"

@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -21,8 +21,9 @@ from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.peers import NodeState
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
+from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.leases import Lease
-from refbank.server.merging.publication import MergeServices, Publication
+from refbank.server.merging.publication import Publication
 from refbank.server.review.screening import Screens
 from refbank.storage.sqlite_store import SqliteStore
 
@@ -92,6 +93,9 @@ class GroupNode:
     def get_state(self, member):
         return None
 
+    def is_slow(self, member):
+        return False
+
     def list_admitted(self, members):
         return [member for member in members if self._nodes[int(member.node_id)].is_admitted]
 
@@ -136,23 +140,25 @@ class GroupNode:
         assert await lease.acquire(await self.read_record(keys.LEASES + "p"))
         return lease
 
-    async def publish_version(self):
-        """Merge and commit the tail; return the head's manifest."""
-
+    def create_services(self):
         async def build_draft(name, function, directory, part_type, *arguments, **options):
             draft = write_draft(self.archive.store, *arguments[:4])
             await self.after_merge()
             return draft
 
-        services = MergeServices(
+        self.workers.run_function = build_draft
+        return MergeServices(
             coordinator=self.coordinator,
             placement=SimpleNamespace(stage_version=AsyncMock(), get_replicas=lambda _: {}),
-            workers=SimpleNamespace(run_function=build_draft, **vars(self.workers)),
+            workers=self.workers,
             tree_runner=AsyncMock(),
-            space=AsyncMock(),
+            space=AsyncMock(release_space=Mock()),
             thread_count=1,
         )
-        lease = await self.take_lease()
+
+    async def publish_version(self):
+        """Merge and commit the tail; return the head's manifest."""
+        services, lease = self.create_services(), await self.take_lease()
         await Publication(services, self.archive, lease, self._backlog).publish_version()
         return await self.archive.find_manifest(None)
 

@@ -15,11 +15,11 @@ from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.search import ExactIndex
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
-from refbank.server.cluster.features import FeatureLevel
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.ledger.tail import Tail, format_entry_keys
-from refbank.server.merging import decisions, publication
+from refbank.server.merging import decisions, removal_merge
+from refbank.server.merging.removal_merge import RemovalMerge
 from refbank.server.merging.retraction_budget import INITIAL_BUDGET, RetractionBudget
 from refbank.testing import LocalCluster
 
@@ -190,8 +190,8 @@ async def retract_beyond_budget(node, monkeypatch, unbounded_seconds, has_upload
     async def estimate_retractions(_, rows):
         return [10] * len(rows)
 
-    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
-    monkeypatch.setattr(publication.Publication, "_estimate_retractions", estimate_retractions)
+    monkeypatch.setattr(removal_merge, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(RemovalMerge, "_estimate_retractions", estimate_retractions)
     monkeypatch.setenv("REFBANK_UNBOUNDED_MERGE_SECONDS", str(unbounded_seconds))
     receipts = [await node.submit_rows(seed) for seed in (1, 2)]
     await node.publish_version()
@@ -215,7 +215,7 @@ async def test_the_next_version_applies_all_retractions_if_it_finishes_in_time(n
 
 async def publish_after_failed_attempt(node, monkeypatch, failure):
     await retract_beyond_budget(node, monkeypatch, 900 if failure == "error" else 1)
-    build_draft = publication.Publication._build_draft
+    build_draft = RemovalMerge._build_draft
 
     async def build_small_draft(self, new, **options):
         if len(new.retractions) > 1:
@@ -224,7 +224,7 @@ async def publish_after_failed_attempt(node, monkeypatch, failure):
             await asyncio.Event().wait()
         return await build_draft(self, new, **options)
 
-    monkeypatch.setattr(publication.Publication, "_build_draft", build_small_draft)
+    monkeypatch.setattr(RemovalMerge, "_build_draft", build_small_draft)
     await node.publish_version()
 
 
@@ -241,7 +241,7 @@ async def test_the_next_version_applies_a_slow_bulk_retraction(nodes, monkeypatc
 
 
 async def test_a_slow_retraction_that_delays_no_entry_takes_one_version(nodes, monkeypatch):
-    node, build_draft = nodes[0], publication.Publication._build_draft
+    node, build_draft = nodes[0], RemovalMerge._build_draft
     await retract_beyond_budget(node, monkeypatch, 0.001, has_upload=False)
     polls, read_cached = asyncio.Queue(), node.archive.coordinator.store.read_cached
 
@@ -255,13 +255,13 @@ async def test_a_slow_retraction_that_delays_no_entry_takes_one_version(nodes, m
         return await build_draft(self, new, **options)
 
     monkeypatch.setattr(node.archive.coordinator.store, "read_cached", record_poll)
-    monkeypatch.setattr(publication.Publication, "_build_draft", build_slow_draft)
+    monkeypatch.setattr(RemovalMerge, "_build_draft", build_slow_draft)
     await node.publish_version()
     assert list_retracted_versions(node) == [2, 2]
 
 
 async def publish_during_endless_removal(node):
-    build_draft = publication.Publication._build_draft
+    build_draft = RemovalMerge._build_draft
 
     async def build_draft_of_uploads(self, new, **options):
         if new.retractions or new.withdrawals:
@@ -269,7 +269,7 @@ async def publish_during_endless_removal(node):
         return await build_draft(self, new, **options)
 
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(publication.Publication, "_build_draft", build_draft_of_uploads)
+        patch.setattr(RemovalMerge, "_build_draft", build_draft_of_uploads)
         return await node.publish_version()
 
 
@@ -280,7 +280,7 @@ async def test_an_upload_is_published_however_slow_one_retraction_is(nodes, monk
     if limit == "age":
         node._backlog.pending["p"] = PendingWork(1, waiting_since=time.monotonic() - 800)
     else:
-        monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0, raising=False)
+        monkeypatch.setattr(removal_merge, "BUDGETED_MERGE_SECONDS", 0.0, raising=False)
     await publish_during_endless_removal(node)
     assert list_retracted_versions(node) == [0, 0, 0]
     assert node.catalog.heads["p"].has_interrupted_removals
@@ -291,8 +291,8 @@ async def test_an_upload_is_published_however_slow_one_retraction_is(nodes, monk
 
 @pytest.mark.timeout(120)
 async def test_an_upload_is_published_before_a_slow_withdrawal_which_stays(nodes, monkeypatch):
-    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
-    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0, raising=False)
+    monkeypatch.setattr(removal_merge, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(removal_merge, "BUDGETED_MERGE_SECONDS", 0.0, raising=False)
     receipt = await (node := nodes[0]).submit_rows(1)
     await node.publish_version()
     await node.submit_rows(2)
@@ -309,7 +309,7 @@ async def test_an_upload_is_published_before_a_slow_withdrawal_which_stays(nodes
 @pytest.mark.timeout(120)
 async def test_no_upload_interrupts_removals_a_second_time(nodes, monkeypatch):
     await retract_beyond_budget(nodes[0], monkeypatch, 0)
-    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+    monkeypatch.setattr(removal_merge, "BUDGETED_MERGE_SECONDS", 0.0)
     await publish_during_endless_removal(nodes[0])
     with pytest.raises(errors.OverloadedError, match="slow retraction"):
         await nodes[1].submit_rows(4)  # This node has not polled the new head.
@@ -320,8 +320,8 @@ async def test_no_upload_interrupts_removals_a_second_time(nodes, monkeypatch):
 
 @pytest.mark.timeout(120)
 async def test_uploads_are_accepted_during_a_slow_withdrawal(nodes, monkeypatch):
-    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
-    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+    monkeypatch.setattr(removal_merge, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(removal_merge, "BUDGETED_MERGE_SECONDS", 0.0)
     receipt = await (node := nodes[0]).submit_rows(1)
     await node.publish_version()
     await node.submit_rows(2)
@@ -332,9 +332,9 @@ async def test_uploads_are_accepted_during_a_slow_withdrawal(nodes, monkeypatch)
 
 @pytest.mark.timeout(120)
 async def test_a_slow_merge_of_removals_ends_a_mandatory_hold(nodes, monkeypatch):
-    monkeypatch.setattr(publication, "INITIAL_BUDGET", 10)
-    monkeypatch.setattr(decisions, "_MAX_UNHELD_SECONDS", 0.0)
-    monkeypatch.setattr(decisions, "_MAX_OPTIONAL_HOLD_SECONDS", 0.0)
+    monkeypatch.setattr(removal_merge, "INITIAL_BUDGET", 10)
+    monkeypatch.setattr(decisions, "_MAX_UNLOCKED_SECONDS", 0.0)
+    monkeypatch.setattr(decisions, "_MAX_OPTIONAL_LOCK_SECONDS", 0.0)
     node, other, _ = nodes
     await update_part_type(node.coordinator, node.archive.part_type, capacity=1)  # as its drafts
     receipts = [await node.submit_rows(seed) for seed in (1, 2, 3)]
@@ -349,9 +349,7 @@ async def test_a_slow_merge_of_removals_ends_a_mandatory_hold(nodes, monkeypatch
         if calls:
             await calls.pop(0)()
 
-    monkeypatch.setattr(
-        publication.Publication, "_estimate_retractions", AsyncMock(return_value=[1])
-    )
+    monkeypatch.setattr(RemovalMerge, "_estimate_retractions", AsyncMock(return_value=[1]))
     node.after_merge = run_next_call
     await node.publish_version()
     assert list_retracted_versions(node) == [0, 0, 2]
@@ -360,7 +358,7 @@ async def test_a_slow_merge_of_removals_ends_a_mandatory_hold(nodes, monkeypatch
 @pytest.mark.timeout(120)
 @pytest.mark.parametrize("has_lease", [False, True])
 async def test_all_retractions_yield_to_a_part_type_without_a_worker(nodes, monkeypatch, has_lease):
-    node, build_draft = nodes[0], publication.Publication._build_draft
+    node, build_draft = nodes[0], RemovalMerge._build_draft
     await retract_beyond_budget(node, monkeypatch, 0.001, has_upload=False)
     node.workers.is_full, node.workers.has_waiting_part_type = True, has_lease
     node._backlog.pending["q"] = PendingWork(1, lease_changed_at=np.inf if has_lease else -np.inf)
@@ -370,7 +368,7 @@ async def test_all_retractions_yield_to_a_part_type_without_a_worker(nodes, monk
             await asyncio.Event().wait()
         return await build_draft(self, new, **options)
 
-    monkeypatch.setattr(publication.Publication, "_build_draft", build_budgeted_draft)
+    monkeypatch.setattr(RemovalMerge, "_build_draft", build_budgeted_draft)
     await node.publish_version()
     assert list_retracted_versions(node) == [0, 2]
 
@@ -378,7 +376,7 @@ async def test_all_retractions_yield_to_a_part_type_without_a_worker(nodes, monk
 @pytest.mark.timeout(120)
 async def test_budgeted_removals_yield_to_a_part_type_without_a_worker(nodes, monkeypatch):
     await retract_beyond_budget(node := nodes[0], monkeypatch, 0, has_upload=False)
-    monkeypatch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+    monkeypatch.setattr(removal_merge, "BUDGETED_MERGE_SECONDS", 0.0)
     node.workers.is_full = node.workers.has_waiting_part_type = True
     node._backlog.pending["q"] = PendingWork(1)
     await publish_during_endless_removal(node)
@@ -410,14 +408,14 @@ async def test_a_withdrawal_is_recorded_while_the_retraction_is_pending(nodes, m
     await withdraw_row(node, contribution_id)
     (withdrawal,) = (await node.ingest.read_contribution(contribution_id)).withdrawals
     assert withdrawal.row_indices == (2,)
-    build_draft, tails = publication.Publication._build_draft, {}
+    build_draft, tails = RemovalMerge._build_draft, {}
 
     async def record_tail(self, new, **options):
         draft = await build_draft(self, new, **options)
         tails[draft.digest] = new
         return draft
 
-    monkeypatch.setattr(publication.Publication, "_build_draft", record_tail)
+    monkeypatch.setattr(RemovalMerge, "_build_draft", record_tail)
     head = await node.publish_version()
     assert list_retracted_versions(node) == [0, 2, 0]
     assert withdrawal in tails[head.digest].withdrawals
@@ -435,31 +433,13 @@ async def test_a_commit_that_defers_retractions_keeps_only_those_in_the_tail(nod
     assert node.archive.store.history.get_table()["retracted_version"].tolist() == [3, 2, 0]
 
 
-@pytest.mark.parametrize(
-    ("earlier_level", "level", "is_split"),
-    [(1, 1, False), (1, None, False), (2, 1, False), (2, None, True), (2, 2, True)],
-)
-async def test_no_retraction_is_split_while_a_node_may_run_release_0_4(
-    nodes, monkeypatch, earlier_level, level, is_split
-):
-    """Such a node would list the parts as withdrawals. A `level` of None is a stopped node's."""
-    node, levels = nodes[0], {"0": 2, "1": 2, "2": earlier_level}
-    await retract_beyond_budget(node, monkeypatch, 0)
-    node.coordinator.announce_changes = AsyncMock()
-    node.get_state = lambda member: (
-        levels[member.node_id]
-        and SimpleNamespace(feature_level=levels[member.node_id], can_write=True)
-    )
-    await FeatureLevel(node.coordinator).record_level()
-    levels["2"] = level
-    monkeypatch.setattr(
-        publication.Publication, "_estimate_retractions", AsyncMock(return_value=[11, 11])
-    )
-    monkeypatch.setattr(
-        publication.Publication, "_run_cost_function", AsyncMock(return_value=([0], 10))
-    )
+async def test_a_retraction_that_exceeds_the_budget_is_split(nodes, monkeypatch):
+    await retract_beyond_budget(node := nodes[0], monkeypatch, 0)
+    monkeypatch.setattr(RemovalMerge, "_estimate_retractions", AsyncMock(return_value=[11, 11]))
+    monkeypatch.setattr(RemovalMerge, "_run_cost_function", AsyncMock(return_value=([0], 10)))
     await node.publish_version()
-    assert list_retracted_versions(node) == [0, 0 if is_split else 2, 0]
+    assert list_retracted_versions(node) == [0, 0, 0]
+    assert node.catalog.heads["p"].deferred_retraction_count == 2
 
 
 async def test_a_recovered_part_of_a_retraction_is_not_listed_as_a_withdrawal(nodes):

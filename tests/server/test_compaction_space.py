@@ -129,7 +129,7 @@ async def test_uploads_are_published_with_the_old_capacity_until_a_resize_fits(n
     async def merge_with_limited_space(self, tail):
         self._services.space.reserve_bank.side_effect = error
         draft = await merge_tail(self, tail)
-        capacities.append(self._part_type.capacity)
+        capacities.append(self._builder.part_type.capacity)
         return draft
 
     monkeypatch.setattr(Publication, "_merge_tail", merge_with_limited_space)

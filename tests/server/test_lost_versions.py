@@ -4,7 +4,7 @@ import pytest
 
 from refbank.banks.version_numbers import compute_unused_vector_id
 from refbank.server.cluster import keys
-from refbank.server.merging import publication
+from refbank.server.merging import drafts
 
 
 @pytest.mark.parametrize("has_head", [True, False])
@@ -23,7 +23,7 @@ async def test_a_node_that_is_ahead_of_the_cluster_has_its_vector_ids_skipped(
     await node.coordinator.write_catalog({}, old_values, [] if has_head else [keys.HEADS + "p"])
     await node.coordinator.refresh_catalog()
     await node.archive._read_tail()
-    monkeypatch.setattr(publication, "plan_merge_tasks", plan := Mock(return_value=None))
+    monkeypatch.setattr(drafts, "plan_merge_tasks", plan := Mock(return_value=None))
     await other.submit_rows(3)
     await other.publish_version()
     assert plan.call_args.args[4] >= compute_unused_vector_id(first_version) + 1_000_000

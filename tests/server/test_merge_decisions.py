@@ -13,9 +13,9 @@ from refbank.server.merging.decisions import (
     compute_batch_end,
     compute_slowdown,
     create_commit_transaction,
-    create_lease_transaction,
     should_distribute,
-    should_hold,
+    should_lock_tail,
+    should_raise_priority,
     should_restart,
     should_take_lease,
 )
@@ -34,6 +34,7 @@ VIEW = LeaseView(
 )
 HEAD = Head(version=1, digest="d", next_version=2, row_count=5, coverage_radius=0, published_at=0)
 LEASE_KEY, HOLD_KEY, PENDING_KEY = keys.LEASES + "p", keys.HOLDS + "p", keys.PENDING + "p"
+MERGER_KEY = keys.format_merger_key("p", "a")
 ENTRY_KEY, RESET_KEY = keys.format_contribution_key("p", "c1"), keys.DISK_RESETS + "b"
 
 
@@ -47,7 +48,10 @@ ENTRY_KEY, RESET_KEY = keys.format_contribution_key("p", "c1"), keys.DISK_RESETS
         ({"lease": Record(b"b/1", 7), "lease_changed_at": 300.0}, 307),
         ({"lease": Record(b"aa/1", 7), "node_id": "b"}, 99),
         ({"lease": Record(b"a/1", 7)}, 0),
-        ({"lease": Record(b"a/1", 7), "node_id": "c"}, 101),
+        ({"lease": Record(b"a/1", 7), "node_id": "c"}, 99),
+        ({"lease": Record(b"a/1", 7), "node_id": "b", "late_since": 91.0}, 91),
+        ({"lease": Record(b"a/1", 7), "node_id": "c", "late_since": 91.0}, 93),
+        ({"lease": Record(b"b/1", 7), "late_since": 91.0, "failure_count": 1}, 103),
         ({"lease": Record(b"a/1", 7), "is_lease_known": False}, 103),  # It has restarted.
         ({"candidate_ids": ["b", "a"]}, 102),
         ({"candidate_ids": ["a"]}, None),
@@ -80,7 +84,7 @@ def test_a_batch_ends_after_a_pause_or_after_at_most_a_minute():
 def test_a_retry_holds_acknowledgements_unless_all_would_wait_for_one_station(
     progress, station_seconds, expected
 ):
-    assert should_hold(progress, station_seconds, now=200) == expected
+    assert should_lock_tail(progress, station_seconds, now=200) == expected
 
 
 def test_a_draft_is_not_distributed_once_much_more_input_has_arrived():
@@ -119,6 +123,16 @@ def test_a_stream_of_retractions_does_not_delay_a_full_backlog(upload_seconds, i
     assert progress.round_started_at + remaining_seconds <= 420 + 3 * 60
 
 
+@pytest.mark.parametrize(
+    ("age_seconds", "remaining_seconds", "speed", "expected"),
+    [(10, 5, 0.05, False), (10, 90, 0.05, True), (10, 200, 0.4, False), (200, 0, 0.4, True)],
+)
+def test_a_merge_takes_time_from_scoring_only_for_its_deadline(
+    age_seconds, remaining_seconds, speed, expected
+):
+    assert should_raise_priority(age_seconds, remaining_seconds, speed) == expected
+
+
 def test_the_slowdown_follows_long_merges_and_ignores_fixed_costs():
     assert compute_slowdown(1.0, elapsed_seconds=600, estimated_seconds=200) == 3
     assert compute_slowdown(3.0, elapsed_seconds=100, estimated_seconds=200) == 1
@@ -135,36 +149,28 @@ def transact(tmp_path):
         runner.run(store.close())
 
 
-def test_only_one_node_replaces_a_lease_and_it_ends_the_hold(transact):
-    def take_lease(token, replaced):
-        return transact(**vars(create_lease_transaction("p", token, replaced))).succeeded
-
-    assert take_lease(b"a/1", None) and not take_lease(b"b/1", None)
-    stale = transact(puts={HOLD_KEY: b"1"}, reads=[LEASE_KEY]).records[LEASE_KEY]
-    renewed = transact(puts={LEASE_KEY: b"a/1"}, reads=[LEASE_KEY]).records[LEASE_KEY]
-    assert not take_lease(b"b/1", stale)
-    assert take_lease(b"b/1", renewed) and not take_lease(b"c/1", renewed)
-    assert transact(reads=[HOLD_KEY]).records == {}
-
-
 @pytest.mark.parametrize(
     ("concurrent_puts", "expected"),
     [
         ({}, True),
         ({LEASE_KEY: b"a/1"}, True),  # a renewal
         ({keys.DISK_RESETS + "c": b"1"}, True),  # outside the majority that stored the draft
-        ({LEASE_KEY: b"b/1"}, False),
+        ({LEASE_KEY: b"b/1", keys.format_merger_key("p", "b"): b"b/1"}, True),  # The first wins.
+        ({MERGER_KEY: b"a/2"}, False),
+        ({keys.ROLLBACKS + "p": b"1"}, False),
+        ({keys.PART_TYPES + "p": b"{}"}, False),  # It has the number of the first version.
         ({PENDING_KEY: b"1"}, False),  # an acknowledgement or a retraction
         ({keys.HEADS + "p": b"{}"}, False),
         ({RESET_KEY: b"1"}, False),
     ],
 )
-def test_a_commit_requires_its_lease_head_tail_and_disks(transact, concurrent_puts, expected):
+def test_a_commit_requires_its_merger_key_head_tail_and_disks(transact, concurrent_puts, expected):
     initial = {LEASE_KEY: b"a/1", HOLD_KEY: b"1", PENDING_KEY: b"1", ENTRY_KEY: b"entry"}
+    initial[MERGER_KEY] = b"a/1"
     all_keys = [keys.HEADS, keys.DISK_RESETS, *initial]
     seen = transact(puts=initial, reads=all_keys)
     transact(puts=concurrent_puts)
-    commit = create_commit_transaction("p", HEAD, b"a/1", seen, [RESET_KEY])
+    commit = create_commit_transaction("p", HEAD, seen, {MERGER_KEY: b"a/1"}, [RESET_KEY])
     result = transact(**vars(commit), reads=all_keys)
     assert result.succeeded == expected
     assert initial.keys() & result.records.keys() == (set() if expected else initial.keys())

@@ -76,11 +76,11 @@ def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
         )
         for start in range(3)
     ]
-    append_to_tail, run_round = node.ingest.append_to_tail, Publication._run_round
+    append_to_tail, merge_tail = node.ingest.append_to_tail, Publication._merge_tail
 
-    async def record_round(publication, tail, progress):
+    async def record_round(publication, tail):
         merged_tails.append(tail)
-        return await run_round(publication, tail, progress)
+        return await merge_tail(publication, tail)
 
     async def append_and_fail(*arguments):
         if has_concurrent_commit and not merged_tails:
@@ -96,7 +96,7 @@ def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
             await restore_entries(node, entries)
         await node.publish_version()
 
-    monkeypatch.setattr(Publication, "_run_round", record_round)
+    monkeypatch.setattr(Publication, "_merge_tail", record_round)
     node.ingest.append_to_tail = append_and_fail
     asyncio.run(run_scenario())
     tail = merged_tails[-1]

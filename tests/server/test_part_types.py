@@ -13,7 +13,7 @@ from refbank.server.archive.archive import StoreRequest
 from refbank.server.cluster import keys, part_types
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.features import FeatureLevel
-from refbank.server.merging.publication import Publication
+from refbank.server.merging.drafts import DraftBuilder
 
 
 async def replace_part_type(node):
@@ -72,15 +72,15 @@ async def test_blobs_of_another_id_do_not_count_toward_a_majority(nodes):
 
 async def test_merge_adopts_a_capacity_that_its_catalog_lacks(nodes, monkeypatch):
     await nodes[0].submit_rows(1)
-    capacities, build_draft = [], Publication._build_draft
+    capacities, build_draft = [], DraftBuilder.build_draft
 
     async def build_and_resize(self, *arguments, **options):
-        capacities.append(self._part_type.capacity)
-        node = nodes[2]
-        await part_types.update_part_type(node.coordinator, node.archive.part_type, capacity=7)
+        capacities.append(self.part_type.capacity)
+        if (node := nodes[2]).archive.part_type.capacity != 7:
+            await part_types.update_part_type(node.coordinator, node.archive.part_type, capacity=7)
         return await build_draft(self, *arguments, **options)
 
-    monkeypatch.setattr(Publication, "_build_draft", build_and_resize)
+    monkeypatch.setattr(DraftBuilder, "build_draft", build_and_resize)
     await nodes[0].publish_version()
     assert capacities == [1000, 7]
 

@@ -10,7 +10,7 @@ from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.merging import decisions
-from refbank.server.merging.publication import Publication
+from refbank.server.merging.drafts import DraftBuilder
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -18,16 +18,16 @@ pytestmark = pytest.mark.timeout(120)
 @pytest.fixture
 def slow_resizes(monkeypatch):
     """A merge that changes the capacity by over 8 rows never ends."""
-    build_draft = Publication._build_draft
+    build_draft = DraftBuilder.build_draft
 
     async def build_resized_draft(self, new, **options):
-        capacity, store = self._part_type.capacity, self._archive.store
-        if self._draft and abs(capacity - self._draft.capacity) > 8:
+        capacity, store = self.part_type.capacity, self.archive.store
+        if self.draft and abs(capacity - self.draft.capacity) > 8:
             await asyncio.Event().wait()
         draft = msgspec.structs.replace(await build_draft(self, new, **options), capacity=capacity)
         return store.read_manifest(store.blobs.write([encode_manifest(draft)]))
 
-    monkeypatch.setattr(Publication, "_build_draft", build_resized_draft)
+    monkeypatch.setattr(DraftBuilder, "build_draft", build_resized_draft)
     monkeypatch.setattr(decisions, "_MAX_RESIZE_SECONDS", 0.0, raising=False)
 
 
@@ -60,7 +60,7 @@ async def test_a_retraction_is_acknowledged_in_a_round_that_was_expected_to_be_s
     nodes, monkeypatch
 ):
     monkeypatch.setattr(decisions, "_SHORT_ROUND_SECONDS", 900.0)
-    monkeypatch.setattr(decisions, "_MAX_OPTIONAL_HOLD_SECONDS", 0.0, raising=False)
+    monkeypatch.setattr(decisions, "_MAX_OPTIONAL_LOCK_SECONDS", 0.0)
     node, other, _ = nodes
     receipt = await node.submit_rows(1)
     calls = [lambda: other.submit_rows(2), lambda: other.retract_contribution(receipt)]

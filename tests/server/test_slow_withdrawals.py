@@ -16,7 +16,7 @@ from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.ingest.withdrawals import Withdrawals
-from refbank.server.merging import publication
+from refbank.server.merging import publication, removal_merge
 from refbank.server.merging.retraction_budget import RetractionBudget
 from refbank.server.merging.withdrawal_budget import select_withdrawals
 
@@ -48,7 +48,7 @@ async def publish_version(node, before_removals=None):
 
 async def publish_interrupted_version(node, before_removals=None):
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(publication, "BUDGETED_MERGE_SECONDS", 0.0)
+        patch.setattr(removal_merge, "BUDGETED_MERGE_SECONDS", 0.0)
         return await publish_version(node, before_removals or asyncio.Event().wait)
 
 
@@ -60,10 +60,8 @@ async def withdraw_rows(node, contribution_ids, rows):
     )
 
 
-async def start_large_withdrawal(node, monkeypatch, feature_level=b"2"):
-    monkeypatch.setattr(publication, "INITIAL_BUDGET", 1000)
-    node.coordinator.announce_changes = AsyncMock()
-    await node.coordinator.write_catalog({}, {keys.FEATURE_LEVEL: feature_level})
+async def start_large_withdrawal(node, monkeypatch):
+    monkeypatch.setattr(removal_merge, "INITIAL_BUDGET", 1000)
     ids = []
     for sequence, rows in enumerate(np.random.default_rng(0).random((2, 3000, 16), np.float32)):
         query = ContributionQuery(station_id="import", sequence=sequence, skip_review=True)
@@ -124,13 +122,6 @@ async def test_a_part_of_a_withdrawal_is_signed_as_a_withdrawal_of_its_rows(node
     assert row_count == len(list_withdrawn_ids(node, head)) < 2 * len(LARGE_ROWS)
 
 
-async def test_no_withdrawal_is_split_while_a_node_may_run_release_0_4(nodes, monkeypatch):
-    await start_large_withdrawal(node := nodes[0], monkeypatch, feature_level=b"1")
-    await node.submit_rows(1)
-    await publish_interrupted_version(node)
-    assert len(list_withdrawn_ids(node, await publish_version(node))) == 2 * len(LARGE_ROWS)
-
-
 async def test_steady_uploads_cannot_interrupt_a_withdrawal_in_every_version(nodes, monkeypatch):
     await start_large_withdrawal(node := nodes[0], monkeypatch)
     for seed in 1, 2:
@@ -169,6 +160,7 @@ async def test_a_long_removal_does_not_count_as_a_slow_merge_of_uploads(nodes, m
     await node.submit_rows(1)
     clock = SimpleNamespace(time=time.time, monotonic=lambda: 0.0)
     monkeypatch.setattr(publication, "time", clock)
+    monkeypatch.setattr(removal_merge, "time", clock)
 
     async def advance_clock():
         clock.monotonic = lambda: 200.0

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from refbank import lateness
 from refbank.banks.tasks import TaskTree
 from refbank.protocol.messages import Member
 from refbank.server.merging import tree_tasks
@@ -13,7 +14,7 @@ from refbank.server.merging import tree_tasks
 
 @pytest.mark.timeout(120)
 async def test_an_idle_merger_repeats_the_task_of_a_slow_node(monkeypatch):
-    monkeypatch.setattr(tree_tasks, "_REMOTE_WAIT_SECONDS", 0.01, raising=False)
+    monkeypatch.setattr(lateness, "GRACE_SECONDS", 0.01)
     members = [Member(node_id=name, url=f"http://{name}") for name in ("own", "slow")]
     has_started, was_cancelled = asyncio.Event(), asyncio.Event()
 
@@ -28,7 +29,7 @@ async def test_an_idle_merger_repeats_the_task_of_a_slow_node(monkeypatch):
         await has_started.wait()
         return request.task
 
-    peers = SimpleNamespace(member=members[0], list_writable=list, call_peer=call_slow_peer)
+    peers = SimpleNamespace(member=members[0], list_preferred=list, call_peer=call_slow_peer)
     runner = tree_tasks.TreeRunner(peers, None, 1)
     runner.run_task = run_local_task
     tree = TaskTree("root", tuple(map(TaskTree, "abc")))

@@ -2,6 +2,7 @@ import asyncio
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -9,6 +10,7 @@ import uvloop
 from refbank.concurrency import cancel_tasks
 from refbank.errors import UnavailableError
 from refbank.server.workers import priority
+from refbank.server.workers.cpu_usage import CpuSample
 from refbank.server.workers.pool import WorkerPool
 
 WRITER = """
@@ -97,7 +99,7 @@ def test_worker_has_idle_priority_only_while_it_progresses(monkeypatch, is_permi
 
 async def test_a_part_type_waits_only_once_all_workers_are_busy(monkeypatch):
     pool, calls = WorkerPool(), []
-    monkeypatch.setattr(pool, "_take_worker", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(pool, "_take_worker", lambda *_: asyncio.Event().wait())
 
     async def start_call(part_type):
         calls.append(asyncio.create_task(pool.run_function(part_type, "os:getpid")))
@@ -110,3 +112,39 @@ async def test_a_part_type_waits_only_once_all_workers_are_busy(monkeypatch):
     await start_call("other")
     assert pool.has_waiting_part_type
     await cancel_tasks(calls)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")
+@pytest.mark.timeout(120)
+def test_an_urgent_call_starts_again_with_the_niceness_of_its_node():
+    """That needs no privilege, unlike lowering the niceness of the running worker."""
+    own_niceness = os.nice(0)
+    source = f"import os, time; time.sleep(3600 * (os.nice(0) > {own_niceness}))"
+
+    async def run_calls():
+        pool, supervisor = WorkerPool(), SimpleNamespace(is_urgent=False)
+        supervisor.record_sample = lambda _: setattr(supervisor, "is_urgent", True)
+        pool.supervisors["p"] = supervisor
+        await pool.run_function("p", "builtins:exec", source)
+        del pool.supervisors["p"]
+        niceness = await pool.run_function("p", "os:nice", 0)
+        await pool.stop_idle_workers(0.0)
+        return niceness
+
+    assert uvloop.run(run_calls()) == min(own_niceness + priority.NICENESS, 19)
+
+
+@pytest.mark.parametrize(
+    ("cpu_seconds", "queued_seconds", "expected_speed", "is_starved"),
+    [
+        pytest.param(1.0, 0.0, 1.0, False, id="a serial phase"),
+        pytest.param(8.0, 8.0, 1.0, False, id="more threads than cores"),
+        pytest.param(0.5, 7.5, 1 / 16, True, id="saturated cores"),
+        pytest.param(0.1, 0.0, 0.1, False, id="a slow disk"),
+    ],
+)
+def test_a_sample_tells_a_busy_processor_from_a_slow_disk(
+    cpu_seconds, queued_seconds, expected_speed, is_starved
+):
+    sample = CpuSample(1.0, 8, cpu_seconds, queued_seconds)
+    assert (sample.speed, sample.is_starved) == (expected_speed, is_starved)

@@ -1,4 +1,4 @@
-"""Detects a full or stalled disk. A node with one still answers heartbeats and scores."""
+"""Detects a full, slow or stalled disk. A node with one still answers heartbeats and scores."""
 
 from __future__ import annotations
 
@@ -11,11 +11,13 @@ from pathlib import Path
 from typing import TypeVar
 
 from refbank.errors import UnavailableError
+from refbank.server.cluster.delays import DelayMonitor
 from refbank.system.files import write_file_atomically
 
 T = TypeVar("T")
 
 PROBE_INTERVAL_SECONDS = 2.0
+_CERTAIN_DELAY_SECONDS = 1.0  # A shorter delay must show in two probes.
 _FAILURE_SECONDS = 10.0  # a failed write counts for this long
 _STALL_SECONDS = 8.0  # new work then goes to other nodes
 # A merge is abandoned much later: its own large writes can delay the probe.
@@ -29,6 +31,7 @@ class DiskMonitor:
         self._probe_path = data_directory / "disk-probe"
         self._probe_started_at = math.inf  # while no probe is running
         self._failed_at = -math.inf
+        self._delay = DelayMonitor(sample_count=2)
 
     @property
     def _stalled_seconds(self) -> float:
@@ -38,6 +41,13 @@ class DiskMonitor:
     def can_write(self) -> bool:
         has_failed = time.monotonic() - self._failed_at < _FAILURE_SECONDS
         return not has_failed and self._stalled_seconds < _STALL_SECONDS
+
+    @property
+    def delay_seconds(self) -> float:
+        """The recent duration of a durable write, or 0 if it is negligible."""
+        if self._stalled_seconds > _CERTAIN_DELAY_SECONDS:
+            self._delay.record_delay(self._stalled_seconds, time.monotonic())
+        return self._delay.get_delay_seconds(time.monotonic())
 
     def record_error(self, error: Exception) -> None:
         """Record `error` if the disk caused it. The probe fits on a nearly full disk."""
@@ -52,6 +62,7 @@ class DiskMonitor:
             self.record_error(error)
             raise
         finally:
+            self._delay.record_sample(self._stalled_seconds, time.monotonic())
             self._probe_started_at = math.inf
 
     async def watch_request(self, call: Awaitable[T]) -> T:

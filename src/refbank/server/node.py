@@ -7,6 +7,7 @@ import functools
 import gc
 import logging
 import secrets
+import time
 
 import msgspec
 
@@ -52,7 +53,7 @@ from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.membership.rejoin import Rejoin
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.compactor import Compactor
-from refbank.server.merging.publication import MergeServices
+from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.rejoin.stores import open_metadata_store
@@ -236,6 +237,12 @@ class Node:
     def create_ingest(self, archive: Archive) -> Ingest:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)
 
+    def _get_delay_seconds(self) -> float:
+        if self.config.member.group is None:
+            return 0.0
+        link_seconds = self.peers.link_delay.get_delay_seconds(time.monotonic())
+        return max(self.disk.delay_seconds, link_seconds)
+
     def get_state(self) -> NodeState:
         return NodeState(
             node_id=self.config.node_id,
@@ -255,6 +262,8 @@ class Node:
             has_role=not self.config.member.is_spare,
             members_revision=self.catalog.members_revision,
             awaits_witnesses=self._witness_wait.is_waiting,
+            delay_seconds=self._get_delay_seconds(),
+            late_merges=self.merges.late_merges,
         )
 
     def start_draining(self) -> None:

@@ -55,10 +55,10 @@ class PendingWork:
     retry_seconds: float = 0.0  # the delay after this node's last failed merge
     retry_at: float = 0.0
     failure_count: int = 0  # of this node's merges
-    has_fetch_timed_out: bool = False  # in one of this node's merges
     has_interrupted_removals: bool = False  # as in the head
     lease: Record | None = None
     lease_changed_at: float = field(default_factory=time.monotonic)
+    late_since: float = math.inf  # of the lease's holder, while this node could be faster
 
     @property
     def merger_id(self) -> str | None:

@@ -132,7 +132,6 @@ class Archive:
         head_version: int,
         *,
         wait_for_all: bool,
-        timeout: asyncio.Task[None] | None = None,
         is_upload: bool = False,
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
@@ -145,7 +144,7 @@ class Archive:
         request = StoreRequest(
             digests=list(digests), source_id=own_id, head_version=head_version, is_upload=is_upload
         )
-        return await self._store_on_majority(request, wait_for_all=wait_for_all, timeout=timeout)
+        return await self._store_on_majority(request, wait_for_all=wait_for_all)
 
     async def replicate_entries(self, entries: Sequence[Entry]) -> None:
         """Return once a majority has copies of `entries`, which must be committed to the tail."""
@@ -157,13 +156,7 @@ class Archive:
         )
         await self._store_on_majority(request, wait_for_all=False)
 
-    async def _store_on_majority(
-        self,
-        request: StoreRequest,
-        *,
-        wait_for_all: bool,
-        timeout: asyncio.Task[None] | None = None,
-    ) -> list[str]:
+    async def _store_on_majority(self, request: StoreRequest, *, wait_for_all: bool) -> list[str]:
         own_id, group = self._peers.member.node_id, self.list_group()
         majority_count, reset_keys = compute_majority(len(group)), []
         request = msgspec.structs.replace(request, part_type_id=self.part_type_id)
@@ -183,7 +176,6 @@ class Archive:
             store_on_member,
             lambda succeeded: len(succeeded) >= majority_count,
             group if wait_for_all else (),
-            timeout,
         )
         return reset_keys[:majority_count]
 

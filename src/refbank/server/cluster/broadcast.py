@@ -21,12 +21,11 @@ async def call_until_enough(
     call: Callable[[Member], Awaitable[object]],
     is_enough: Callable[[list[Member]], bool],
     awaited_members: Collection[Member] = (),
-    timeout: asyncio.Task[None] | None = None,
 ) -> None:
     """Return once `is_enough(succeeded members)`, or raise UnavailableError.
 
-    Live `awaited_members` that can write then get as long again to finish. Other calls go on in
-    the background. The call fails if the task `timeout` finishes before enough members have.
+    Live `awaited_members` that can write and are not slow then get as long again to finish. Other
+    calls go on in the background.
     """
     succeeded: list[Member] = []
     failures: list[str] = []
@@ -42,13 +41,13 @@ async def call_until_enough(
     tasks = {member: start_background_task(call_member(member), activity) for member in members}
     pending = set(tasks.values())
     while not is_enough(succeeded):
-        if not pending or (timeout and timeout.done()):
-            reasons = "; ".join([*failures, "timeout"] if pending else failures)
-            raise UnavailableError(f"{activity} reached too few nodes ({reasons})")
-        awaited = {*pending, timeout} if timeout else pending
-        pending -= (await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED))[0]
+        if not pending:
+            raise UnavailableError(f"{activity} reached too few nodes ({'; '.join(failures)})")
+        pending -= (await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED))[0]
     if stragglers := [
-        tasks[m] for m in awaited_members if (s := peers.get_state(m)) and s.can_write
+        tasks[m]
+        for m in awaited_members
+        if (state := peers.get_state(m)) and state.can_write and not peers.is_slow(m)
     ]:
         straggler_seconds = max(_MIN_STRAGGLER_SECONDS, time.monotonic() - started_at)
         await asyncio.wait(stragglers, timeout=straggler_seconds)

@@ -90,9 +90,9 @@ def format_priority_key(part_type: str, contribution_id: str) -> str:
     return f"{format_tail_prefix(part_type)}priorities/{contribution_id}"
 
 
-def format_replication_timeout_key(part_type: str, node_id: str) -> str:
-    """Return the key whose value is the last version that the node replicated too slowly."""
-    return f"{format_tail_prefix(part_type)}replication-timeouts/{node_id}"
+def format_merger_key(part_type: str, node_id: str) -> str:
+    """Return the key whose value is the token of the node's merge. A commit deletes it."""
+    return f"{format_tail_prefix(part_type)}mergers/{node_id}"
 
 
 def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None) -> str:

@@ -26,6 +26,7 @@ from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.quorum import is_majority
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position
+from refbank.server.cluster.delays import DelayMonitor, compute_max_delay
 from refbank.server.cluster.heartbeat_tree import (
     INITIAL_CURSOR,
     Cursor,
@@ -45,6 +46,7 @@ HEARTBEAT_INTERVAL_SECONDS = 0.8
 LIVENESS_TIMEOUT_SECONDS = 2.5
 _RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to another parent
 _CALL_GRACE_SECONDS = 2.0
+_LINK_SAMPLE_COUNT = 3
 _ISOLATION_SECONDS = 10.0  # without a voter, after which a node accepts that it is cut off
 
 logger = logging.getLogger(__name__)
@@ -73,6 +75,9 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     loading: dict[str, int] = {}  # the shards that it is about to hold, if more than `loaded`
     members_revision: int = -1  # of its catalog; -1 from a release before 0.5.0
     awaits_witnesses: bool = False  # see witness_wait.py
+    delay_seconds: float = 0.0  # of its disk or its link; see delays.py
+    # The part types whose merge on this node is late, each with whether it lacks CPU time.
+    late_merges: dict[str, bool] = {}
 
     def knows_members(self, members_revision: int) -> bool:
         return self.members_revision in (-1, members_revision)
@@ -124,6 +129,8 @@ class Peers:
         self._live_states = VersionedTable[NodeState]()
         self._round_started_at, self._outdated_until = time.monotonic(), 0.0
         self._voter_reached_at = -math.inf
+        self._round_trip_seconds: dict[str, float] = {}  # of the last heartbeats in the group
+        self.link_delay = DelayMonitor(_LINK_SAMPLE_COUNT)
 
     def _get_direct_state(self, node_id: str) -> NodeState | None:
         state, contacted_at = self._direct.get(node_id, (None, 0.0))
@@ -173,6 +180,18 @@ class Peers:
     def list_writable(self, members: Iterable[Member]) -> list[Member]:
         """Return the admitted `members` whose disks accept writes."""
         return [m for m in members if (s := self.get_state(m)) and s.admitted and s.can_write]
+
+    def is_slow(self, member: Member) -> bool:
+        """Return whether a majority of its storage group has much faster disks and links."""
+        if (state := self.get_state(member)) is None or not state.delay_seconds:
+            return False
+        group = self._catalog.list_group(member.group)
+        delays = [s.delay_seconds for m in self.list_writable(group) if (s := self.get_state(m))]
+        return state.delay_seconds >= compute_max_delay(delays, len(group))
+
+    def list_preferred(self, members: Iterable[Member]) -> list[Member]:
+        """Return the writable `members` that are not slow."""
+        return [member for member in self.list_writable(members) if not self.is_slow(member)]
 
     def answer_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
         state, node_id = heartbeat.state, heartbeat.state.node_id
@@ -254,6 +273,8 @@ class Peers:
         if member.is_scoring_only and reply.state.node_id != node_id:
             self._uplinks.pop(node_id, None)
             return
+        if member.group is not None and member.group == self.member.group:
+            self._round_trip_seconds[node_id] = time.monotonic() - sent_at
         has_changed = reply.state != self._get_direct_state(reply.state.node_id)
         self._direct[reply.state.node_id] = (reply.state, time.monotonic())
         self._catalog.apply_peer_update(reply.catalog)
@@ -304,6 +325,9 @@ class Peers:
         elif self._reaches_voter:
             self._voter_reached_at = now
         self._round_started_at = now
+        if self._round_trip_seconds:  # If even the fastest peer is slow, this node's link is.
+            self.link_delay.record_sample(min(self._round_trip_seconds.values()), now)
+            self._round_trip_seconds.clear()
         self._update_tables()
         if self.has_completed_round:
             self._start_exchanges(with_site=not self._reaches_voter)

@@ -100,7 +100,7 @@ class Compactor:
             return
         archive = await self._archives.open_archive(name)
         group = archive.list_group()
-        writable = rank_members(self._peers.list_writable(group), name)
+        writable = rank_members(self._peers.list_preferred(group), name)
         if not is_majority(len(writable), len(group)) or writable[0] != self._peers.member:
             return
         manifest = await archive.read_manifest(head.digest)

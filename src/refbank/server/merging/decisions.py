@@ -1,11 +1,12 @@
-"""When a node takes a merge lease, restarts a round, holds acknowledgements and commits.
+"""When a node takes a merge lease, restarts a round, locks the tail and commits.
 
 These are functions of state and time without I/O. Times are on the deciding node's monotonic clock.
 """
 
 from __future__ import annotations
 
-from collections.abc import Mapping, Sequence, Set
+import math
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -22,11 +23,11 @@ _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_BATCH_SECONDS = 60.0
 
 _SHORT_ROUND_SECONDS = 5.0
-_MAX_UNHELD_ROUND_COUNT = 3
-_MAX_UNHELD_SECONDS = 150.0
-_MAX_HELD_STATION_SECONDS = 30.0
-_MAX_OPTIONAL_HOLD_SECONDS = 10.0  # below the time for which a request waits for a hold's end
-_MAX_REMOVAL_RELEASE_COUNT = 3  # Each can add a round to the version.
+_MAX_UNLOCKED_ROUND_COUNT = 3
+_MAX_UNLOCKED_SECONDS = 150.0
+_MAX_LOCKED_STATION_SECONDS = 30.0
+_MAX_OPTIONAL_LOCK_SECONDS = 10.0  # below the time for which a request waits for a lock's end
+_MAX_REMOVAL_UNLOCK_COUNT = 3  # Each can add a round to the version.
 
 _MAX_RESIZE_SECONDS = 150.0  # for which a new capacity may delay ledger entries
 _RESIZE_STEP_DIVISOR = 4
@@ -35,7 +36,8 @@ _RESTART_SECONDS = 10.0  # to start a worker and load the bank
 _MAX_REPEATED_SECONDS = 60.0
 _MAX_UNPROFITABLE_RESTART_COUNT = 3
 
-_MIN_REPLICATION_TIMEOUT_SECONDS = 180.0
+_MAX_PROJECTED_AGE_SECONDS = 600.0  # of the oldest entry when a starved merge would end
+_MAX_STARVED_AGE_SECONDS = 180.0  # whatever the estimate says
 
 _MIN_MEASURED_SECONDS = 20.0
 _FIXED_MERGE_SECONDS = 60.0
@@ -67,6 +69,7 @@ class LeaseView:
     lease_changed_at: float  # when this node first saw the lease's revision, or its absence
     is_lease_known: bool = True  # False if another process of this node, or another node, took it
     failure_count: int = 0  # of this node's merges of this version
+    late_since: float = math.inf  # when this node first saw that the lease's holder is late
 
 
 def compute_batch_end(pending_bytes: int, first_seen_at: float, changed_at: float) -> float:
@@ -83,9 +86,10 @@ def should_take_lease(view: LeaseView, now: float) -> bool:
         return False
     if not view.has_free_worker or now < view.retry_at:
         return False
+    rank = view.candidate_ids.index(view.node_id)
     if view.lease is None:
         start_at = max(view.batch_end_at, view.lease_changed_at)
-    elif view.lease.value.decode().partition("/")[0] == view.node_id:
+    elif (holder_id := view.lease.value.decode().partition("/")[0]) == view.node_id:
         # Its merge has ended. A node that crashed in it may crash again, so the others go first.
         delay_seconds = LEASE_SECONDS + _RANK_DELAY_SECONDS * len(view.candidate_ids)
         return (
@@ -95,17 +99,21 @@ def should_take_lease(view: LeaseView, now: float) -> bool:
         )
     else:
         start_at = view.lease_changed_at + LEASE_SECONDS
-    rank = view.candidate_ids.index(view.node_id)
+        rank -= holder_id in view.candidate_ids[:rank]
+        if not view.failure_count:  # A failing node would unlock the tail again and again.
+            start_at = min(start_at, view.late_since)
     if view.group_size > 1:  # `retry_at` may pass while another node's merge fails too.
         rank += view.group_size * min(view.failure_count, _MAX_COUNTED_FAILURE_COUNT)
     return now >= start_at + _RANK_DELAY_SECONDS * rank
 
 
-def create_lease_transaction(part_type: str, token: bytes, replaced: Record | None) -> Transaction:
-    """Take the lease if it is still `replaced`, and end the previous holder's hold."""
-    key = keys.LEASES + part_type
-    conditions = {key: replaced.revision if replaced else 0}
-    return Transaction(conditions, {key: token}, [keys.HOLDS + part_type])
+def should_raise_priority(age_seconds: float, remaining_seconds: float, speed: float) -> bool:
+    """Return whether a starved merge takes CPU time from scoring, to meet the deadline of P5.
+
+    `remaining_seconds` is its estimate on idle cores, of which it gets the share `speed`.
+    """
+    is_at_risk = remaining_seconds > speed * (_MAX_PROJECTED_AGE_SECONDS - age_seconds)
+    return is_at_risk or age_seconds > _MAX_STARVED_AGE_SECONDS
 
 
 # The rounds of one version
@@ -126,58 +134,42 @@ def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:
     return unmerged_row_count <= draft_row_count / 8
 
 
-def compute_replication_timeout(merge_seconds: float) -> float:
-    """Return how long a majority may take to fetch the draft before another node merges instead."""
-    return max(_MIN_REPLICATION_TIMEOUT_SECONDS, 2 * merge_seconds)
-
-
-def should_discard_draft(
-    node_id: str, writable_ids: Set[str], timed_out_ids: Set[str], group_size: int
-) -> bool:
-    """After that timeout, return whether a majority may commit without a link known to be slow.
-
-    `timed_out_ids` have discarded a draft of this version, which each node does only once.
-    """
-    other_ids = writable_ids - timed_out_ids - {node_id}
-    return node_id not in timed_out_ids and is_majority(len(other_ids), group_size)
-
-
-def should_hold(progress: Progress, largest_station_seconds: float, now: float) -> bool:
+def should_lock_tail(progress: Progress, largest_station_seconds: float, now: float) -> bool:
     """Return whether the next round stops acknowledgements, so that its commit cannot fail.
 
-    Without a hold, steady uploads would fail every commit. `largest_station_seconds` is the largest
+    Without a lock, steady uploads would fail every commit. `largest_station_seconds` is the largest
     estimated merge time of one station's unmerged uploads. Other stations and retractions must not
     wait for that, and admission limits how often it can be long.
     """
-    return largest_station_seconds <= _MAX_HELD_STATION_SECONDS and (
-        now - progress.round_started_at < _SHORT_ROUND_SECONDS or _needs_hold(progress, now)
+    return largest_station_seconds <= _MAX_LOCKED_STATION_SECONDS and (
+        now - progress.round_started_at < _SHORT_ROUND_SECONDS or _needs_lock(progress, now)
     )
 
 
-def _needs_hold(progress: Progress, now: float) -> bool:
+def _needs_lock(progress: Progress, now: float) -> bool:
     return (
-        now - progress.started_at > _MAX_UNHELD_SECONDS
-        or progress.round_count >= _MAX_UNHELD_ROUND_COUNT
+        now - progress.started_at > _MAX_UNLOCKED_SECONDS
+        or progress.round_count >= _MAX_UNLOCKED_ROUND_COUNT
     )
 
 
-def should_release_hold(progress: Progress, now: float) -> bool:
-    """Return whether the running round was held only because it was expected to be short."""
-    is_long = now - progress.round_started_at > _MAX_OPTIONAL_HOLD_SECONDS
-    return is_long and not _needs_hold(progress, progress.round_started_at)
+def should_unlock_tail(progress: Progress, is_late: bool, now: float) -> bool:
+    """Return whether the running round has the lock only because it was expected to be short."""
+    is_long = is_late or now - progress.round_started_at > _MAX_OPTIONAL_LOCK_SECONDS
+    return is_long and not _needs_lock(progress, progress.round_started_at)
 
 
-def should_release_for_removals(elapsed_seconds: float, release_count: int) -> bool:
-    """Return whether a merge of removals ends any hold, since no admission limits its duration."""
-    is_long = elapsed_seconds > _MAX_OPTIONAL_HOLD_SECONDS
-    return is_long and release_count < _MAX_REMOVAL_RELEASE_COUNT
+def should_unlock_for_removals(elapsed_seconds: float, unlock_count: int) -> bool:
+    """Return whether a merge of removals ends any lock, since no admission limits its duration."""
+    is_long = elapsed_seconds > _MAX_OPTIONAL_LOCK_SECONDS
+    return is_long and unlock_count < _MAX_REMOVAL_UNLOCK_COUNT
 
 
 def should_interrupt_resize(
-    progress: Progress, is_held: bool, has_entries: bool, now: float
+    progress: Progress, is_tail_locked: bool, has_entries: bool, now: float
 ) -> bool:
     """Return whether to cancel a round with a new capacity, and publish with the old one first."""
-    if is_held and now - progress.round_started_at > _MAX_OPTIONAL_HOLD_SECONDS:
+    if is_tail_locked and now - progress.round_started_at > _MAX_OPTIONAL_LOCK_SECONDS:
         return True
     return has_entries and now - progress.started_at > _MAX_RESIZE_SECONDS
 
@@ -224,7 +216,11 @@ def compute_slowdown(previous: float, elapsed_seconds: float, estimated_seconds:
 
 
 def create_commit_transaction(
-    part_type: str, head: Head, token: bytes, snapshot: TransactionResult, reset_keys: Sequence[str]
+    part_type: str,
+    head: Head,
+    snapshot: TransactionResult,
+    merger_condition: Mapping[str, bytes],
+    reset_keys: Sequence[str],
 ) -> Transaction:
     """Swap the head and delete the tail, unless anything has changed since the read `snapshot`.
 
@@ -232,20 +228,24 @@ def create_commit_transaction(
     are those of the majority that stored the draft. If the draft defers retractions, all of the
     tail's retractions stay, since a transaction cannot name thousands; the next merge skips those
     applied. If it defers withdrawals, those stay too.
+    The commit ends every other merge of the version, and unlocks the tail.
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
-    lease_key, hold_key = keys.LEASES + part_type, keys.HOLDS + part_type
-    revisions = {key: snapshot.get_revision(key) for key in (head_key, pending_key, *reset_keys)}
+    checked_keys = [head_key, pending_key, *reset_keys]
+    if not snapshot.get_revision(head_key):  # The part type's record has the version's number.
+        checked_keys.append(keys.PART_TYPES + part_type)
+    revisions = {key: snapshot.get_revision(key) for key in checked_keys}
     tail_keys = [keys.format_tail_prefix(part_type), pending_key]
     keeps_withdrawals = head.has_deferred_withdrawals or head.has_interrupted_removals
     if head.deferred_retraction_count or keeps_withdrawals:
         tail_keys = keys.list_prefixes_except_retractions(part_type)
+        tail_keys.append(keys.format_merger_key(part_type, ""))
         if keeps_withdrawals:
             tail_keys.remove(keys.format_withdrawal_prefix(part_type))
     elif head.resize_step:
         tail_keys.remove(pending_key)
     return Transaction(
-        {lease_key: token, keys.ROLLBACKS + part_type: 0, **revisions},
+        {**merger_condition, keys.ROLLBACKS + part_type: 0, **revisions},
         {head_key: msgspec.json.encode(head)},
-        [*tail_keys, lease_key, hold_key],
+        [*tail_keys, keys.LEASES + part_type, keys.HOLDS + part_type],
     )

@@ -1,14 +1,14 @@
-"""Decides when this node starts to merge a part type."""
+"""Decides when this node starts to merge a part type: first, or beside a late merger."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
 import functools
+import logging
+import math
 import time
-from typing import NoReturn
 
-from refbank.errors import RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member
@@ -20,15 +20,17 @@ from refbank.server.cluster.witness_wait import WitnessWait
 from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.merging.decisions import LeaseView, compute_batch_end, should_take_lease
-from refbank.server.merging.leases import Lease
-from refbank.server.merging.publication import MergeServices, Publication
+from refbank.server.merging.drafts import MergeServices
+from refbank.server.merging.leases import Lease, MergeOutdatedError
+from refbank.server.merging.publication import Publication
+from refbank.server.workers.cpu_usage import IdleCores
 from refbank.storage.blobs import MissingBlobError
 
 _MIN_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 120.0
-_FETCH_INTERVAL_SECONDS = 5.0
-_MIN_FETCH_TIMEOUT_SECONDS = 60.0
 _LOAD_STEP_SECONDS = 120.0  # A smaller difference does not justify loading a bank on another node.
+
+logger = logging.getLogger(__name__)
 
 
 class MergeScheduler:
@@ -46,10 +48,12 @@ class MergeScheduler:
         self._merges = SingleFlight()
         self._publications: dict[str, Publication] = {}  # the running ones, by part type
         self._lease_tokens: dict[str, bytes] = {}  # the last one of each part type
+        self._idle_cores = IdleCores()
+        self.late_merges: dict[str, bool] = {}  # see NodeState
 
     def get_progress(self, name: str) -> MergeProgress | None:
         """Return None unless this node is merging the part type."""
-        return self._publications[name].merge_progress if name in self._publications else None
+        return self._publications[name].tracker.progress if name in self._publications else None
 
     def find_other_merger(self, name: str) -> Member | None:
         if (work := self._backlog.pending.get(name)) is None or work.lease is None:
@@ -57,6 +61,36 @@ class MergeScheduler:
         node_id = work.merger_id
         group = self._catalog.list_group(self._catalog.part_types[name].group)
         return next((m for m in group if m.node_id == node_id and m != self._peers.member), None)
+
+    def _is_holder_late(self, name: str, work: PendingWork) -> bool:
+        """Return whether this node could be faster than the holder of the lease."""
+        if (holder := self.find_other_merger(name)) is None or name in self._publications:
+            return False
+        if (state := self._peers.get_state(holder)) is None or not state.can_write:
+            return self._peers.has_current_view
+        if (is_starved := state.late_merges.get(name)) is None:
+            return False
+        return not is_starved or self._idle_cores.has_spare_capacity
+
+    def _update_lateness(self) -> None:
+        now, late_merges = time.monotonic(), {}
+        self._idle_cores.update_share()
+        for name, work in self._backlog.pending.items():
+            is_late = name in self._catalog.part_types and self._is_holder_late(name, work)
+            work.late_since = min(work.late_since, now) if is_late else math.inf
+        for name, publication in self._publications.items():
+            if (tracker := publication.tracker).is_late:
+                late_merges[name] = tracker.is_starved
+                own_work, part_type = (
+                    self._backlog.pending.get(name),
+                    self._catalog.part_types.get(name),
+                )
+                if own_work and part_type and publication.lease.is_held:
+                    seconds = sum(self._backlog.estimate_seconds(part_type, own_work.tail))
+                    tracker.update_urgency(now - own_work.first_seen_at, seconds)
+        if late_merges != self.late_merges:
+            self.late_merges = late_merges
+            self._peers.own_state_changed.notify()
 
     def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:
         part_type = self._catalog.part_types.get(name)
@@ -68,12 +102,15 @@ class MergeScheduler:
             return False
         group = self._catalog.list_group(part_type.group)
         pending_bytes = 4 * part_type.dimension * work.tail.row_count
-        ranked_ids = [m.node_id for m in rank_members(self._peers.list_writable(group), name)]
+        ranked = rank_members(self._peers.list_writable(group), name)
+        preferred = self._peers.list_preferred(group)
         # Admission assumes that long merges are spread over the nodes.
-        ranked_ids.sort(key=lambda node_id: loads.get(node_id, 0.0) // _LOAD_STEP_SECONDS)
+        ranked.sort(
+            key=lambda m: (m not in preferred, loads.get(m.node_id, 0.0) // _LOAD_STEP_SECONDS)
+        )
         view = LeaseView(
             node_id=self._peers.member.node_id,
-            candidate_ids=ranked_ids,
+            candidate_ids=[member.node_id for member in ranked],
             group_size=len(group),
             has_free_worker=not self._services.workers.is_full,
             retry_at=work.retry_at,
@@ -82,11 +119,15 @@ class MergeScheduler:
             lease=work.lease,
             lease_changed_at=work.lease_changed_at,
             is_lease_known=bool(work.lease and work.lease.value == self._lease_tokens.get(name)),
+            late_since=work.late_since,
         )
         return should_take_lease(view, time.monotonic())
 
     async def start_merges(self) -> None:
-        await self._backlog.poll_backlog()
+        try:
+            await self._backlog.poll_backlog()
+        finally:  # A node with a slow link may fail to poll.
+            self._update_lateness()
         pending = sorted(self._backlog.pending.items(), key=lambda item: item[1].first_seen_at)
         loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
         for name, work in pending:
@@ -103,26 +144,8 @@ class MergeScheduler:
                 manifest = await archive.read_manifest(head.digest)
                 await archive.fetcher.fetch_blobs(manifest.list_blobs())
 
-    async def _raise_when_lagging(self, archive: Archive, work: PendingWork) -> NoReturn:
-        """A commit needs the uploads that arrive during its merge, which a majority has already."""
-        started_at = time.monotonic()
-        while True:
-            await asyncio.sleep(_FETCH_INTERVAL_SECONDS)
-            # Another node must repeat the merge, so a long one gets a longer timeout.
-            timeout_seconds = max(_MIN_FETCH_TIMEOUT_SECONDS, time.monotonic() - started_at)
-            try:
-                async with asyncio.timeout(timeout_seconds):
-                    with contextlib.suppress(RefbankError, OSError):  # The merge reports it.
-                        await archive.fetcher.fetch_blobs(work.tail.list_blobs())
-            except TimeoutError:
-                work.has_fetch_timed_out = True
-                raise UnavailableError(
-                    f"fetching the uploads of part_type={archive.name!r} took over "
-                    f"{timeout_seconds:.0f} s"
-                ) from None
-
     async def _run_merge(self, name: str, work: PendingWork) -> None:
-        replaced = work.lease
+        replaced, is_late = work.lease, math.isfinite(work.late_since)
         try:
             archive = await self._archives.open_archive(name)
             await self._fetch_inputs(archive, work)
@@ -133,37 +156,34 @@ class MergeScheduler:
             return
         lease = Lease(archive.coordinator, name)
         self._lease_tokens[name] = lease.token
-        if not await lease.acquire(replaced):
+        if not await lease.acquire(replaced, is_late):
             return
         trigger_failpoint("publish-after-lease")
         publication = Publication(self._services, archive, lease, self._backlog)
+        if is_late:
+            publication.tracker.log_step("started a merge beside a late one")
         self._publications[name] = publication
+        self._services.workers.supervisors[name] = publication.tracker
         merge = asyncio.create_task(publication.publish_version())
-        renewal = asyncio.create_task(lease.renew_until_lost())
-        tasks: list[asyncio.Task[None]] = [merge, renewal]
-        if not work.has_fetch_timed_out:  # Otherwise the other nodes have had their turn.
-            tasks.append(asyncio.create_task(self._raise_when_lagging(archive, work)))
+        renewal = asyncio.create_task(lease.renew_until_outdated())
         try:
-            # The lease is renewed through other nodes' etcd, so it would outlive a stalled disk.
-            finished, _ = await self._disk.watch_merge_step(
-                asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            # A thread that waits for a stalled disk would keep the part type's worker.
+            await self._disk.watch_merge_step(
+                asyncio.wait([merge, renewal], return_when=asyncio.FIRST_COMPLETED)
             )
-            # The commit itself deletes the lease.
-            if merge.done() or publication.is_committing:
-                await merge
-            else:
-                finished.pop().result()
+            # The commit itself ends the renewal.
+            await (merge if merge.done() or publication.is_committing else renewal)
+        except MergeOutdatedError as error:
+            logger.info("%s", error)
+        except Exception:
+            _record_failure(work)
+            raise
         finally:
-            has_failed = any(t.done() and not t.cancelled() and t.exception() for t in tasks)
-            del self._publications[name]
-            for task in tasks:
-                task.cancel()
-            # One attempt, so that a compaction that fails a publication cannot fail the next one.
-            archive.compaction.discard_compaction(publication.compaction)
+            del self._publications[name], self._services.workers.supervisors[name]
+            merge.cancel()
+            renewal.cancel()
             self._services.space.release_space(name, "merge")
             await lease.release()
-            if has_failed:
-                _record_failure(work)
 
 
 def _record_failure(work: PendingWork) -> None:

@@ -1,15 +1,15 @@
 """Spreads the tasks of a merge tree over the storage group.
 
-A task runs elsewhere if its node stops answering heartbeats, and also on the merger once that is
-idle. Tasks are deterministic and their outputs content-addressed, so a duplicate is harmless.
+A task runs elsewhere if its node stops answering heartbeats, and also on the idle merger once it
+is late. Tasks are deterministic and their outputs content-addressed, so a duplicate is harmless.
 """
 
 from __future__ import annotations
 
 import asyncio
 import logging
+import time
 from collections import Counter
-from collections.abc import Callable
 
 import msgspec
 
@@ -17,14 +17,16 @@ from refbank.banks.tasks import MergeTask, TaskTree
 from refbank.concurrency import cancel_tasks, gather_or_cancel
 from refbank.errors import OverloadedError, RefbankError
 from refbank.failpoints import trigger_failpoint
+from refbank.lateness import Deadline
 from refbank.protocol.messages import Member
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.peers import Peers
+from refbank.server.merging.progress import MergeTracker
 from refbank.server.workers.pool import WorkerPool
 
 # Another node must first load the whole bank, which costs more than a tree that takes this long.
 _LOCAL_SECONDS = 15.0
-_REMOTE_WAIT_SECONDS = 30.0  # before an idle merger also runs another node's task
+_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -77,11 +79,16 @@ class TreeRunner:
         tree: TaskTree,
         bank_blobs: list[str],
         head_version: int,
-        on_task_end: Callable[[], None],
+        tracker: MergeTracker,
     ) -> list[str]:
         """Run all tasks; return their outputs in post-order, stored on this node."""
         own = self._peers.member
-        executors = [own, *(m for m in self._peers.list_writable(archive.list_group()) if m != own)]
+        executors = [
+            own,
+            *(m for m in self._peers.list_preferred(archive.list_group()) if m != own),
+        ]
+        record_task = tracker.start_tree(tree.count_tasks())
+        own_seconds = 0.0  # of this node's last task, which shows how long a task takes
         running: Counter[Member] = Counter()
         slots = asyncio.Semaphore(1)
         for _ in executors[1:]:
@@ -91,11 +98,16 @@ class TreeRunner:
 
         async def wait_for_remote_task(member: Member, request: TaskRequest) -> str:
             attempts = [asyncio.create_task(self._run_remote_task(archive, member, request))]
+            deadline = Deadline(started_at := time.monotonic())
             try:
-                while not (await asyncio.wait(attempts, timeout=_REMOTE_WAIT_SECONDS))[0]:
-                    if not running[own]:
+                while not (await asyncio.wait(attempts, timeout=_POLL_SECONDS))[0]:
+                    if running[own]:
+                        continue
+                    deadline.start_step(own_seconds, started_at)
+                    if deadline.is_late(now := time.monotonic()):
                         attempts.append(asyncio.create_task(dispatch_task(request)))
                         break
+                    tracker.deadline.record_progress(_POLL_SECONDS, now)
                 finished, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
                 if not attempts[0].done() and member in executors:
                     executors.remove(member)
@@ -104,12 +116,15 @@ class TreeRunner:
                 await cancel_tasks(attempts)
 
         async def dispatch_task(request: TaskRequest) -> str:
-            member = min(executors, key=running.__getitem__)
+            nonlocal own_seconds
+            member, started_at = min(executors, key=running.__getitem__), time.monotonic()
             running[member] += 1
             try:
-                if member == own:
-                    return await self.run_task(archive, request)
-                return await wait_for_remote_task(member, request)
+                if member != own:
+                    return await wait_for_remote_task(member, request)
+                output = await self.run_task(archive, request)
+                own_seconds = time.monotonic() - started_at
+                return output
             except RefbankError as error:
                 if member == own:
                     raise
@@ -131,7 +146,7 @@ class TreeRunner:
             )
             async with slots:
                 output = await dispatch_task(request)
-            on_task_end()
+            record_task()
             return [*(digest for outputs in children for digest in outputs), output]
 
         return await run_subtree(tree)

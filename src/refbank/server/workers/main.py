@@ -1,4 +1,4 @@
-"""A merge worker process: runs pickled calls from its parent node, at a low priority."""
+"""A worker process: `main PARENT_PID NICENESS` runs pickled calls from its parent node."""
 
 from __future__ import annotations
 
@@ -12,7 +12,6 @@ import time
 import traceback
 
 from refbank.errors import RefbankError
-from refbank.server.workers.priority import NICENESS
 from refbank.storage.blobs import MissingBlobError
 from refbank.system.memory import prefer_as_oom_victim
 
@@ -26,7 +25,7 @@ def _exit_with_parent(parent_id: int) -> None:
 def main() -> None:
     prefer_as_oom_victim()  # The kernel would otherwise choose the larger, scoring process.
     with contextlib.suppress(AttributeError, OSError):
-        os.nice(NICENESS)
+        os.nice(int(sys.argv[2]))
     threading.Thread(target=_exit_with_parent, args=(int(sys.argv[1]),), daemon=True).start()
     replies = os.fdopen(os.dup(1), "wb")
     os.dup2(2, 1)

@@ -10,17 +10,19 @@ import signal
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
 import psutil
 
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Problem
 from refbank.server.concurrency import start_background_task
-from refbank.server.workers.priority import IdlePriority
+from refbank.server.workers.cpu_usage import CpuSample, CpuSampler
+from refbank.server.workers.priority import NICENESS, IdlePriority
+from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile
 from refbank.system.memory import read_total_memory_bytes
 
@@ -31,9 +33,18 @@ _MEMORY_BYTES_PER_WORKER = 6 * 2**30
 _PROBLEM_SECONDS = 900.0  # for which the status lists a worker that ran out of memory
 
 
+class CallSupervisor(Protocol):
+    """Follows the calls for one part type."""
+
+    is_urgent: bool  # They then compete with scoring, at the node's own priority.
+
+    def record_sample(self, sample: CpuSample) -> None: ...
+
+
 @dataclass
 class _Worker:
     process: asyncio.subprocess.Process
+    is_urgent: bool
     part_type: str = ""  # whose bank it has cached
     idle_since: float = 0.0
     was_killed_by_pool: bool = False
@@ -70,26 +81,35 @@ class _Worker:
                 raise MemoryError("the system killed it") from error
             raise UnavailableError("the merge worker exited") from error
 
-    async def watch_progress(self, priority: IdlePriority) -> None:
-        """Kill a frozen worker, which must not keep its node's lease alive."""
-        idle_seconds, active_cpu_seconds = 0, 0.0
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process = psutil.Process(self.process.pid)
-            cpu_seconds = sum(process.cpu_times()[:2])
-            while idle_seconds < _MAX_BLOCKED_SECONDS:
-                await asyncio.sleep(1.0)
-                idle_seconds += 1
-                self.partial_paths = self._list_partial_files() or self.partial_paths
-                previous_seconds, cpu_seconds = cpu_seconds, sum(process.cpu_times()[:2])
-                priority.record_sample(cpu_seconds - previous_seconds)
-                if cpu_seconds > active_cpu_seconds + 0.05:
-                    idle_seconds, active_cpu_seconds = 0, cpu_seconds
-                if (
-                    idle_seconds > _MAX_STOPPED_SECONDS
-                    and process.status() == psutil.STATUS_STOPPED
-                ):
-                    break
-        self.kill()
+    async def watch_progress(
+        self, take_sample: Callable[[], CpuSample], supervisor: CallSupervisor | None
+    ) -> None:
+        """Kill the worker if it is frozen, or if its call needs a higher priority."""
+        idle_seconds, active_cpu_seconds, priority = 0, 0.0, IdlePriority(self.process.pid)
+        try:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process = psutil.Process(self.process.pid)
+                while idle_seconds < _MAX_BLOCKED_SECONDS and not self.needs_restart(supervisor):
+                    await asyncio.sleep(1.0)
+                    idle_seconds += 1
+                    self.partial_paths = self._list_partial_files() or self.partial_paths
+                    cpu_seconds = take_sample().cpu_seconds
+                    if not self.is_urgent:
+                        priority.record_sample(cpu_seconds)
+                    if (active_cpu_seconds := active_cpu_seconds + cpu_seconds) > 0.05:
+                        idle_seconds, active_cpu_seconds = 0, 0.0
+                    if (
+                        idle_seconds > _MAX_STOPPED_SECONDS
+                        and process.status() == psutil.STATUS_STOPPED
+                    ):
+                        break
+            self.kill()
+        finally:
+            priority.set_idle(False)
+
+    def needs_restart(self, supervisor: CallSupervisor | None) -> bool:
+        """Only root can lower a niceness again."""
+        return supervisor is not None and supervisor.is_urgent and not self.is_urgent
 
 
 class WorkerPool:
@@ -101,6 +121,8 @@ class WorkerPool:
         self._slots = asyncio.Semaphore(self._slot_count)
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []
+        self._core_count = count_available_cores()
+        self.supervisors: dict[str, CallSupervisor] = {}  # by part type
         # By part type and function, until that call succeeds.
         self._out_of_memory_at: dict[tuple[str, str], float] = {}
 
@@ -123,45 +145,74 @@ class WorkerPool:
                     f"{read_total_memory_bytes() / 1e9:.1f} GB; raise it (docs/sizing.md).",
                 )
 
-    async def _take_worker(self, part_type: str) -> _Worker:
+    async def _take_worker(self, part_type: str, is_urgent: bool) -> _Worker:
         self._idle = [worker for worker in self._idle if worker.process.returncode is None]
         if self._idle:
             worker = max(self._idle, key=lambda worker: worker.part_type == part_type)
             self._idle.remove(worker)
-            return worker
+            if worker.is_urgent == is_urgent:
+                return worker
+            worker.kill()
         process = await asyncio.create_subprocess_exec(
             sys.executable,
             *("-P", "-m", "refbank.server.workers.main", str(os.getpid())),
+            str(0 if is_urgent else NICENESS),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
             # Merges run their own threads; BLAS threads would only spin beside them.
             env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
         )
-        return _Worker(process)
+        return _Worker(process, is_urgent)
+
+    async def _call_worker(
+        self, worker: _Worker, request: bytes, supervisor: CallSupervisor | None
+    ) -> Any:
+        def take_sample() -> CpuSample:
+            sample = sampler.take_sample()
+            if supervisor is not None:
+                supervisor.record_sample(sample)
+            return sample
+
+        try:
+            sampler = CpuSampler(worker.process.pid, self._core_count)
+        except psutil.NoSuchProcess as error:
+            raise UnavailableError("the merge worker exited") from error
+        watchdog = asyncio.create_task(worker.watch_progress(take_sample, supervisor))
+        try:
+            if isinstance(result := await worker.call_function(request), MemoryError):
+                raise result
+            with contextlib.suppress(psutil.NoSuchProcess):
+                take_sample()
+            return result
+        except BaseException:
+            worker.kill()
+            raise
+        finally:
+            watchdog.cancel()
 
     async def run_function(
         self, part_type: str, function_name: str, *arguments: Any, **options: Any
     ) -> Any:
-        """Call "module:function" in a worker. Cancellation kills the worker."""
+        """Call "module:function" in a worker. Cancellation kills the worker.
+
+        The call starts again, at the normal priority, if the part type's supervisor turns urgent.
+        """
         async with self._part_type_locks[part_type], self._slots:
-            worker = await self._take_worker(part_type)
-            priority = IdlePriority(worker.process.pid)
-            watchdog = asyncio.create_task(worker.watch_progress(priority))
-            try:
-                result = await worker.call_function(
-                    pickle.dumps((function_name, arguments, options))
+            request = pickle.dumps((function_name, arguments, options))
+            supervisor = self.supervisors.get(part_type)
+            while True:
+                worker = await self._take_worker(
+                    part_type, bool(supervisor and supervisor.is_urgent)
                 )
-                if isinstance(result, MemoryError):
-                    raise result
-            except BaseException as error:
-                worker.kill()
-                if isinstance(error, MemoryError):
+                try:
+                    result = await self._call_worker(worker, request, supervisor)
+                    break
+                except MemoryError as error:
                     self._out_of_memory_at[part_type, function_name] = time.monotonic()
                     raise UnavailableError(f"the worker ran out of memory: {error}") from error
-                raise
-            finally:
-                watchdog.cancel()
-                priority.set_idle(False)
+                except UnavailableError:
+                    if not worker.needs_restart(supervisor):
+                        raise
             self._out_of_memory_at.pop((part_type, function_name), None)
             worker.part_type, worker.idle_since = part_type, time.monotonic()
             self._idle.append(worker)

@@ -11,7 +11,7 @@ import functools
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-# Low enough that scoring threads get most of a core; not so low that a busy machine misses P5.
+# Scoring threads get most of a core, and a short merge still ends on a saturated machine.
 NICENESS = 12
 _MIN_CORE_COUNT = 0.5  # about what that niceness gets on 8 saturated cores
 _RETRY_SAMPLE_COUNT = 5

@@ -1,0 +1,48 @@
+"""What a running merge needs to know of the polled backlog."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+
+from refbank.protocol.ledger import Receipt
+from refbank.server.admission.backlog import Backlog, PendingWork
+from refbank.server.ledger.tail import Tail
+from refbank.server.merging.decisions import LEASE_SECONDS
+from refbank.server.merging.drafts import DraftBuilder
+
+POLL_SECONDS = 1.0
+
+
+class BacklogView:
+    def __init__(self, backlog: Backlog, builder: DraftBuilder) -> None:
+        self._backlog, self._builder, self._name = backlog, builder, builder.archive.name
+
+    @property
+    def work(self) -> PendingWork | None:
+        return self._backlog.pending.get(self._name)
+
+    def estimate_seconds(self, tail: Tail) -> list[tuple[Receipt, float]]:
+        """Return the estimated merge time of each contribution that `tail` does not retract."""
+        estimates = self._backlog.estimate_seconds(self._builder.part_type, tail)
+        retracted_ids = tail.retracted_ids
+        return [
+            (contribution.receipt, seconds)
+            for contribution, seconds in zip(tail.contributions, estimates, strict=True)
+            if contribution.receipt.contribution_id not in retracted_ids
+        ]
+
+    def estimate_largest_station(self, tail: Tail) -> float:
+        station_seconds: defaultdict[str, float] = defaultdict(float)
+        for receipt, seconds in self.estimate_seconds(tail):
+            station_seconds[receipt.station_id] += seconds
+        return max(station_seconds.values(), default=0.0)
+
+    def is_blocking_other_part_type(self, now: float) -> bool:
+        """Return whether another part type needs one of this node's workers, which are all busy."""
+        workers = self._builder.services.workers
+        others = [work for name, work in self._backlog.pending.items() if name != self._name]
+        if not (others and workers.is_full):
+            return False
+        return workers.has_waiting_part_type or any(
+            now - work.lease_changed_at > LEASE_SECONDS for work in others
+        )

@@ -1,0 +1,134 @@
+"""Builds the drafts of one version: runs the merge tree, then repairs and certifies the bank."""
+
+from __future__ import annotations
+
+import time
+from dataclasses import dataclass
+
+from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
+from refbank.banks.disk_space import InsufficientSpaceError
+from refbank.banks.tasks import plan_merge_tasks
+from refbank.banks.version_numbers import compute_unused_vector_id
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.manifests import Manifest
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster.catalog import Head
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.tail import Tail
+from refbank.server.merging.compaction_space import CompactionSpace
+from refbank.server.merging.progress import MergeTracker
+from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.scoring.placement import Placement
+from refbank.server.workers.pool import WorkerPool
+
+
+@dataclass(frozen=True)
+class MergeServices:
+    coordinator: Coordinator
+    placement: Placement
+    workers: WorkerPool
+    tree_runner: TreeRunner
+    space: CompactionSpace
+    thread_count: int
+
+
+class DraftBuilder:
+    def __init__(
+        self,
+        services: MergeServices,
+        archive: Archive,
+        tracker: MergeTracker,
+        head: Head | None,
+        version: int,
+    ) -> None:
+        self.services, self.archive, self.tracker = services, archive, tracker
+        self.head, self.version = head, version
+        self.head_version = head.version if head else 0
+        self.compaction: Compaction | None = None  # the one that this version adopts
+        # These change with each round.
+        self.part_type = archive.part_type
+        self.draft: Manifest | None = None  # of the last round; before that, the head's manifest
+        self.merged = Tail()  # what `draft` lists, and the removals that its budget has postponed
+        self.duplicate_radius = 0.0  # the largest `residual_radius` of a duplicate upload
+
+    async def load_head(self) -> None:
+        await self.archive.catch_up(self.head)
+        self.draft = await self.archive.read_manifest(self.head.digest) if self.head else None
+        self.compaction = self.archive.compaction.get_stored(self.draft)
+
+    @property
+    def _min_vector_id(self) -> int:
+        """A version that skips the numbers of lost versions also skips their vector IDs."""
+        is_next = self.version == self.head_version + 1
+        return 0 if is_next else compute_unused_vector_id(self.version)
+
+    async def _reserve_bases(self, new: Tail, has_slow_withdrawals: bool) -> bool:
+        """Return whether the draft may write new bases: its change is large, and they fit."""
+        base, capacity = self.draft, self.part_type.capacity
+        if base is None or not (
+            new.retractions
+            or has_slow_withdrawals
+            or capacity != base.capacity
+            # Each new row can also evict one.
+            or 2 * new.row_count > MAX_DELTA_FRACTION * base.row_count
+        ):
+            return False
+        kept_count = base.vector_count if capacity > base.capacity else base.row_count
+        row_count = min(kept_count + new.row_count, capacity)
+        try:
+            await self.services.space.reserve_bank(self.archive, "merge", row_count)
+        except InsufficientSpaceError:  # The compactor reports it.
+            return False
+        return True
+
+    async def _run_tree(self, new: Tail, base: Manifest | None) -> list[str]:
+        await self.archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
+        tree = plan_merge_tasks(
+            self.part_type, base, new.contributions, new.retracted_ids, self._min_vector_id
+        )
+        if not tree:
+            return []
+        segments = [d for shard in base.shards for d in shard.list_blobs()] if base else []
+        bank_blobs = [base.digest, *segments] if base else []
+        return await self.services.tree_runner.run_tree(
+            self.archive, tree, bank_blobs, self.head_version, self.tracker
+        )
+
+    async def build_draft(
+        self,
+        new: Tail,
+        *,
+        base: Manifest | None,
+        has_slow_withdrawals: bool = False,
+        recompute: bool = False,
+    ) -> Manifest:
+        """Return `base` with `new` applied. With `recompute`, the whole history is scored again."""
+        archive, services = self.archive, self.services
+        task_outputs = [] if recompute else await self._run_tree(new, base)
+        self.tracker.log_step("ran the merge tree", row_count=new.row_count)
+        trigger_failpoint("publish-after-tree")
+        self.tracker.start_step("certifying")
+        may_compact = await self._reserve_bases(new, has_slow_withdrawals)
+        draft: Manifest = await archive.fetcher.run_with_blobs(
+            lambda: services.workers.run_function(
+                archive.name,
+                "refbank.banks.merging:build_draft",
+                archive.store.directory,
+                self.part_type,
+                base,
+                self.version,
+                new.contributions,
+                new.retractions,
+                task_outputs,
+                time.time(),
+                services.thread_count,
+                withdrawals=new.withdrawals,
+                recompute=recompute,
+                compaction=self.compaction,
+                may_compact=may_compact,
+                duplicate_radius=self.duplicate_radius,
+                min_vector_id=self._min_vector_id,
+            )
+        )
+        await archive.collector.protect_blobs(draft.list_blobs(), self.head_version)
+        return draft

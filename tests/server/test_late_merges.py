@@ -1,0 +1,199 @@
+"""A late merge starts again on another node, and the first commit wins."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from refbank import lateness
+from refbank.concurrency import cancel_tasks
+from refbank.lateness import Deadline
+from refbank.server.admission.backlog import Backlog
+from refbank.server.cluster import keys
+from refbank.server.concurrency import Signal, run_periodically
+from refbank.server.merging import decisions, leases, progress, publication
+from refbank.server.merging.progress import MergeTracker
+from refbank.server.merging.scheduler import MergeScheduler
+from refbank.server.workers.cpu_usage import CpuSample
+
+pytestmark = pytest.mark.timeout(120)
+STARVED = CpuSample(1.0, 8, cpu_seconds=0.5, queued_seconds=7.5)
+HEALTHY = CpuSample(1.0, 8, cpu_seconds=8.0, queued_seconds=0.0)
+
+
+async def wait_until(condition):
+    while not condition():
+        await asyncio.sleep(0.01)
+
+
+@pytest.fixture
+def run_schedulers(nodes, monkeypatch):
+    """Return a context in which the nodes merge on their own. Node 0 starts first."""
+    monkeypatch.setattr(lateness, "GRACE_SECONDS", 0.05)
+    monkeypatch.setattr(decisions, "_RANK_DELAY_SECONDS", 0.05)
+    monkeypatch.setattr(leases, "_RENEWAL_INTERVAL_SECONDS", 0.05)
+    for module in (decisions, leases):  # Only lateness moves a lease.
+        monkeypatch.setattr(module, "LEASE_SECONDS", 3600.0)
+
+    def get_state(member):
+        return SimpleNamespace(
+            can_write=True, late_merges=nodes[int(member.node_id)].merges.late_merges
+        )
+
+    for node in nodes:
+        node.is_up, node.has_current_view, node.own_state_changed = True, True, Signal()
+        node.list_writable = node.list_preferred = node.list_admitted
+        node.get_state = get_state
+        node.coordinator.announce_changes = node.archive.coordinator.announce_changes = AsyncMock()
+        node.coordinator.seed_members = AsyncMock()
+        node.workers.is_full, node.workers.supervisors = False, {}
+        node.merges = MergeScheduler(
+            node.create_services(),
+            SimpleNamespace(open_archive=AsyncMock(return_value=node.archive)),
+            Backlog(node.coordinator, 1),
+            SimpleNamespace(watch_merge_step=lambda step: step),
+            SimpleNamespace(may_publish=True),
+        )
+        node.merges._idle_cores = Mock(has_spare_capacity=True)
+
+    @contextlib.asynccontextmanager
+    async def run_schedulers():
+        tasks = [asyncio.create_task(run_periodically(nodes[0].merges.start_merges, 0.02))]
+        await wait_until(lambda: nodes[0].merges.get_progress("p"))
+        tasks += [
+            asyncio.create_task(run_periodically(n.merges.start_merges, 0.02)) for n in nodes[1:]
+        ]
+        try:
+            yield
+        finally:
+            await cancel_tasks(
+                [*tasks, *(t for n in nodes for t in n.merges._merges.tasks.values())]
+            )
+
+    return run_schedulers
+
+
+def delay_replication(node, may_finish):
+    async def call_peer_slowly(member, method, path, **options):
+        if path.endswith("/blobs") and len(options["message"].digests) > 1:  # not an upload
+            await may_finish.wait()
+        return await type(node).call_peer(node, member, method, path, **options)
+
+    node.call_peer = call_peer_slowly
+
+
+@pytest.mark.parametrize("step", ["merge", "replication", "download"])
+async def test_another_node_publishes_if_the_merger_is_late(nodes, run_schedulers, step):
+    node, never = nodes[0], asyncio.Event()
+    await node.submit_rows(1)
+
+    async def delay_next_download():
+        await nodes[1].submit_rows(2)
+        node.archive.fetcher.fetch_blobs = lambda *_: never.wait()
+
+    if step == "replication":
+        delay_replication(node, never)
+    else:
+        node.after_merge = never.wait if step == "merge" else delay_next_download
+    async with run_schedulers():
+        await wait_until(lambda: "p" in nodes[1].catalog.heads)
+        await wait_until(lambda: not node.merges.get_progress("p"))  # The loser stops.
+    assert nodes[1].catalog.heads["p"].version == 1
+
+
+@pytest.mark.parametrize("first_index", range(3))
+async def test_no_draft_is_discarded_if_every_link_is_slow(nodes, run_schedulers, first_index):
+    await nodes[0].submit_rows(1)
+    events = [asyncio.Event() for _ in nodes]
+    for node, may_finish in zip(nodes, events, strict=True):
+        delay_replication(node, may_finish)
+    async with run_schedulers():
+        await wait_until(lambda: all(n.after_merge.await_count for n in nodes))
+        await nodes[0].submit_rows(2)
+        events[first_index].set()
+        await wait_until(lambda: "p" in nodes[first_index].catalog.heads)
+    assert nodes[first_index].catalog.heads["p"].row_count == 10
+    assert sum(node.after_merge.await_count for node in nodes) == 4
+
+
+async def test_a_starved_merge_moves_only_to_a_node_with_idle_cores(nodes, run_schedulers):
+    await nodes[0].submit_rows(1)
+
+    async def starve():
+        await asyncio.Event().wait()
+
+    nodes[0].after_merge = starve
+    for node in nodes:
+        node.merges._idle_cores.has_spare_capacity = False
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(MergeTracker, "is_starved", property(lambda _: True, Mock()), raising=False)
+        patch.setattr(decisions, "_MAX_STARVED_AGE_SECONDS", 1.0)
+        async with run_schedulers():
+            await wait_until(lambda: nodes[0].workers.supervisors["p"].is_urgent)
+            assert not any(node.merges.get_progress("p") for node in nodes[1:])
+            nodes[2].merges._idle_cores.has_spare_capacity = True
+            await wait_until(lambda: "p" in nodes[2].catalog.heads)
+    assert nodes[2].after_merge.await_count and not nodes[1].after_merge.await_count
+
+
+@pytest.mark.parametrize("is_mandatory", [False, True])
+async def test_a_slow_replication_keeps_no_lock_on_the_tail(
+    nodes, run_schedulers, monkeypatch, is_mandatory
+):
+    """An optional lock ends by itself, and any lock once another node starts to merge."""
+    monkeypatch.setattr(publication, "POLL_SECONDS", 0.02)
+    monkeypatch.setattr(lateness, "GRACE_SECONDS", 3600.0)
+    monkeypatch.setattr(decisions, "_SHORT_ROUND_SECONDS", 3600.0)
+    monkeypatch.setattr(decisions, "_MAX_UNLOCKED_SECONDS", 0.0 if is_mandatory else 3600.0)
+    node, is_locked = nodes[0], asyncio.Event()
+    await node.submit_rows(1)
+    for other in nodes[1:]:
+        other.workers.is_full = not is_mandatory
+
+    async def force_locked_round():
+        if not await node.read_record(keys.HOLDS + "p") and not is_locked.is_set():
+            await nodes[1].submit_rows(2)
+            return
+        delay_replication(node, asyncio.Event())
+        monkeypatch.setattr(lateness, "GRACE_SECONDS", 0.05)
+        is_locked.set()
+
+    node.after_merge = force_locked_round
+    async with run_schedulers():
+        await is_locked.wait()
+        await nodes[1].submit_rows(3)
+
+
+def test_work_is_late_soon_after_it_slows_however_long_it_has_run():
+    deadline, late_times = Deadline(0), []
+    for now in range(1, 1000):
+        deadline.record_progress(0.0 if 400 < now <= 500 else 0.6 if now <= 400 else 1.0, now)
+        late_times += [now] * deadline.is_late(now)
+    assert late_times == list(range(404, 502))
+
+
+@pytest.mark.parametrize("merge_seconds", [1, 300, 420])
+def test_a_long_merge_is_repeated_in_time_after_a_slow_replication(monkeypatch, merge_seconds):
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(progress, "time", clock)
+    tracker = MergeTracker("p")
+    for clock.monotonic.return_value in range(1, merge_seconds + 1):
+        tracker.record_sample(HEALTHY)
+        assert not tracker.is_late
+    tracker.start_step("replicating", 100e6 / lateness.EXPECTED_BYTES_PER_SECOND)
+    while not tracker.is_late:
+        clock.monotonic.return_value += 0.5
+    assert clock.monotonic() + merge_seconds <= min(2 * merge_seconds + 10, 900)
+
+
+def test_an_urgent_merge_that_shares_its_cores_is_not_late(monkeypatch):
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(progress, "time", clock)
+    tracker, flags = MergeTracker("p"), []
+    for clock.monotonic.return_value in range(1, 30):
+        tracker.record_sample(STARVED)
+        tracker.update_urgency(clock.monotonic(), estimated_seconds=400)
+        flags.append((tracker.is_urgent, tracker.is_late))
+    assert (flags[0], flags[3], flags[-1]) == ((False, False), (True, True), (True, False))

@@ -15,7 +15,7 @@ import msgspec
 from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
-from refbank.protocol import ledger, messages, reviews, uploads, withdrawals
+from refbank.protocol import ledger, messages, removals, reviews, uploads, withdrawals
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
@@ -205,6 +205,16 @@ OPERATIONS = {
     "list_pending_contributions": Operation(
         "List the acknowledged contributions that no version lists yet.",
         list[ledger.ContributionRecord],
+    ),
+    "list_removals": Operation(
+        "List the retractions, withdrawals and rejections that a version does not record.",
+        removals.RemovalList,
+        query=removals.RemovalListQuery,
+    ),
+    "add_removals": Operation(
+        "Record removals with their authors and times, whether or not their targets exist.",
+        removals.AddedRemovals,
+        body=list[ledger.Removal],
     ),
     "get_pending_removals": Operation(
         "List the retractions and withdrawals that await a version.", ledger.PendingRemovals

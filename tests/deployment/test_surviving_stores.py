@@ -4,10 +4,12 @@ import msgspec
 import pytest
 
 from refbank.deployment.surviving_stores import merge_snapshots
-from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.ledger import Retraction, Withdrawal
+from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import HeldContribution
 from refbank.server.cluster import keys
-from refbank.server.ledger.held_uploads import HeldEntry, decode_deferred_withdrawals
+from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ledger.snapshot import decode_removals
 from refbank.storage.metadata import Record, TransactionResult
 
 HELD_KEY = keys.format_held_prefix("p") + "c"
@@ -41,8 +43,12 @@ def test_decisions_that_only_an_older_epoch_has_are_kept():
     values = {
         keys.format_rejected_key("p", "c"): HeldEntry(review=review, blob="b"),
         keys.format_reservation_key("p", "s", 1): "c",
-        keys.format_unmatched_key("p", "other"): 1,
-        keys.format_withdrawn_approvals_prefix("p", "s") + "1": 1,
+        keys.format_unmatched_key("p", "other"): Retraction(
+            contribution_id="other", retracted_by="a", reason="r", retracted_at=0.0
+        ),
+        keys.format_withdrawn_approvals_prefix("p", "s") + "1": Approval(
+            batch_id=1, approved_at=1.0
+        ),
         keys.format_quota_key("p", "s"): 1,
         keys.CREDENTIALS + "id": 1,
     }
@@ -59,4 +65,11 @@ def test_a_held_upload_has_the_withdrawals_of_every_store():
         for epoch, withdrawal in enumerate((older, newer))
     ]
     records = merge_snapshots(snapshots, [])
-    assert decode_deferred_withdrawals(records, "p", "c") == [shared, newer, older]
+    assert {item.row_indices for item in decode_removals(records)["p"]} == {(0,), (1,), (2,)}
+
+
+def test_a_removal_in_the_tail_of_an_older_store_is_kept():
+    retraction = Retraction(contribution_id="c", retracted_by="a", reason="r", retracted_at=0.0)
+    key = keys.format_retraction_key("p", "c")
+    snapshots = [create_snapshot(0, 9, {key: retraction}), create_snapshot(1, 2, {})]
+    assert merge_snapshots(snapshots, [])[key].value == msgspec.json.encode(retraction)

@@ -185,6 +185,9 @@ def test_every_operation_answers_as_described(
     call("restore_withdrawal", {"reason": "test", "contributions": rows}, **door)
     call("retract_contribution", {"reason": "test"}, **door, contribution_id="0" * 32)
     assert len(call("list_unmatched_retractions", **door)) == 1
+    recorded = call("list_removals", **door)["removals"]
+    assert {item["kind"] for item in recorded} == {"retraction", "withdrawal", "rejection"}
+    call("add_removals", recorded, **door)
     call("restore_receipt_key", public_key=call("list_receipt_keys")[0])
     call("restore_credential", issued["credential"])
     call("create_part_type", {"dimension": 16}, part_type="restored")

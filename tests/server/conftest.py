@@ -5,21 +5,24 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
+import numpy as np
 import pytest
 
+from refbank.banks.draft_ledger import DraftLedger
 from refbank.banks.store import PartTypeStore
 from refbank.errors import UnavailableError
-from refbank.protocol.ledger import ContributionQuery, LedgerChunk, LedgerEntry, Retraction
+from refbank.protocol.ledger import ContributionQuery, Retraction
 from refbank.protocol.manifests import Manifest, ShardLayout, encode_manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.signatures import SigningKey
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.peers import NodeState
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.retractions import Retractions
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
 from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.leases import Lease
@@ -38,26 +41,22 @@ PART_TYPE = PartType(
 )
 
 
-def write_draft(store, base, version, contributions, retractions):
+def write_draft(store, base, version, contributions, retractions, withdrawals=(), removals=()):
     """Return a manifest with a real ledger chunk, and placeholders for the other blobs."""
-    is_later_round = base is not None and base.version == version
-    entries = list(store.read_ledger_chunk(base).entries) if is_later_round else []
-    vector_count = base.vector_count if base else 0
-    for contribution in contributions:
-        entries.append(LedgerEntry(contribution=contribution, first_vector_id=vector_count))
-        vector_count += contribution.receipt.row_count
-    chunk = LedgerChunk(format_version=1, entries=tuple(entries), retractions=tuple(retractions))
+    ledger = DraftLedger(store, base, version, contributions, retractions, withdrawals, 0, removals)
+    vector_count = ledger.vector_count
     router, row_changes, shard = (store.blobs.write([b"%d/%d" % (version, i)]) for i in range(3))
     required_names = [field.name for field in msgspec.structs.fields(Manifest) if field.required]
     fields = dict.fromkeys(required_names, 1) | {
         "part_type": "p",
         "version": version,
-        "previous_digest": base and (base.previous_digest if is_later_round else base.digest),
+        "previous_digest": ledger.parent and ledger.parent.digest,
+        "contribution_count": len(ledger.is_retracted),
         "row_count": vector_count,
         "vector_count": vector_count,
         "rows_digest": "",
         "level_radii": (),
-        "ledger": store.blobs.write([msgspec.json.encode(chunk)]),
+        "ledger": store.blobs.write([ledger.encode_chunk(np.full(vector_count, np.inf))]),
         "row_changes": row_changes,
         "router": router,
         "shards": (ShardLayout(base=shard, row_count=vector_count, base_row_count=vector_count),),
@@ -130,7 +129,7 @@ class GroupNode:
         retraction = Retraction(
             contribution_id=receipt.contribution_id, retracted_by="a", reason="r", retracted_at=0.0
         )
-        return await self.ingest.retract_contribution(retraction)
+        return await Retractions(self.archive).retract_contribution(retraction)
 
     async def read_record(self, key):
         return (await self.coordinator.store.transact(reads=[key])).records.get(key)
@@ -142,7 +141,8 @@ class GroupNode:
 
     def create_services(self):
         async def build_draft(name, function, directory, part_type, *arguments, **options):
-            draft = write_draft(self.archive.store, *arguments[:4])
+            removals = options["withdrawals"], options["removals"]
+            draft = write_draft(self.archive.store, *arguments[:4], *removals)
             await self.after_merge()
             return draft
 
@@ -164,18 +164,33 @@ class GroupNode:
 
 
 @pytest.fixture
-def nodes(tmp_path, create_rows):
-    """Three nodes. The last accepts no blobs, so a majority is exactly the first two."""
-    members = [Member(node_id=str(index), url=f"http://{index}") for index in range(3)]
-    store, nodes = SqliteStore(tmp_path / "metadata.sqlite"), []
-    puts = {keys.PART_TYPES + "p": msgspec.json.encode(PART_TYPE)}
-    records = asyncio.run(store.transact(puts=puts, reads=[keys.CATALOG])).records
-    for member in members:
-        directory = tmp_path / member.node_id
-        nodes.append(GroupNode(directory, member, members, nodes, store, create_rows))
-    for node in nodes:
-        node.catalog.apply_snapshot(records)
-        node.archive.fetcher.local_sources = [other.blobs for other in nodes if other is not node]
-    nodes[2].is_up = False
-    yield nodes
-    asyncio.run(store.close())
+def create_group(create_rows):
+    """Return a factory of three nodes. The last accepts no blobs, so the others must."""
+    stores = []
+
+    async def create_nodes(directory, feature_level=FEATURE_LEVEL):
+        members = [Member(node_id=str(index), url=f"http://{index}") for index in range(3)]
+        directory.mkdir(parents=True, exist_ok=True)
+        stores.append(store := SqliteStore(directory / "metadata.sqlite"))
+        puts = {
+            keys.PART_TYPES + "p": msgspec.json.encode(PART_TYPE),
+            keys.FEATURE_LEVEL: b"%d" % feature_level,
+        }
+        records, nodes = (await store.transact(puts=puts, reads=[keys.CATALOG])).records, []
+        for member in members:
+            path = directory / member.node_id
+            nodes.append(GroupNode(path, member, members, nodes, store, create_rows))
+        for node in nodes:
+            node.catalog.apply_snapshot(records)
+            node.archive.fetcher.local_sources = [n.blobs for n in nodes if n is not node]
+        nodes[2].is_up = False
+        return nodes
+
+    yield create_nodes
+    for store in stores:
+        asyncio.run(store.close())
+
+
+@pytest.fixture
+def nodes(tmp_path, create_group):
+    return asyncio.run(create_group(tmp_path))

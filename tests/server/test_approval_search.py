@@ -32,7 +32,7 @@ async def test_a_batch_is_found_in_all_contributions_after_a_clock_jump(
     await node.publish_version()
 
     record = await node.ingest.read_contribution(receipts[1].contribution_id)
-    withdrawals = Withdrawals(node.archive, node.ingest)
+    withdrawals = Withdrawals(node.archive)
     found = await withdrawals.find_approval(record, record.first_vector_id + 1)
     assert [(item.contribution_id, item.row_indices) for item in found.contributions] == [
         (receipt.contribution_id, (1, 2)) for receipt in receipts

@@ -105,7 +105,7 @@ async def test_lost_retraction_applies_when_the_node_that_holds_it_returns(nodes
     await node.coordinator.refresh_catalog()
     await node.archive.reconcile_copies()
     await node.archive.repair_blobs(is_complete=True)
-    await repeat_removals(node.archive, node.ingest)
+    await repeat_removals(node.archive)
     await publish_rows(node, 3)
     record = await node.ingest.read_contribution(receipt.contribution_id)
     assert retraction in (*node.archive.orphans, record.retraction)

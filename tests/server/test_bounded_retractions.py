@@ -302,6 +302,8 @@ async def test_an_upload_is_published_before_a_slow_withdrawal_which_stays(nodes
     assert keys.PENDING + "p" in records
     (entry,) = Tail.decode(records, "p").list_entries()
     assert entry.row_indices == (2,)
+    costs = AsyncMock(return_value=np.ones(1, np.int64))
+    monkeypatch.setattr(removal_merge.RemovalMerge, "_run_cost_function", costs)
     await node.publish_version()
     assert (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records == {}
 
@@ -396,7 +398,7 @@ async def test_repeating_a_pending_retraction_alone_gives_it_priority(nodes, mon
 
 async def withdraw_row(node, contribution_id):
     selection = RowSelection(contribution_id=contribution_id, row_indices=(2,))
-    await Withdrawals(node.archive, node.ingest).withdraw_rows(
+    await Withdrawals(node.archive).withdraw_rows(
         WithdrawalRequest(reason="a scratch", contributions=(selection,)),
         SimpleNamespace(role="admin", subject="a"),
     )
@@ -426,7 +428,8 @@ async def test_a_commit_that_defers_retractions_keeps_only_those_in_the_tail(nod
     await node.publish_version()
     records = (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records
     retraction_keys = [keys.format_retraction_key("p", r.contribution_id) for r in receipts]
-    assert records.keys() == {keys.PENDING + "p", *retraction_keys}
+    markers = [keys.format_removal_revision_key("p"), keys.format_removal_time_key("p")]
+    assert records.keys() == {keys.PENDING + "p", *markers, *retraction_keys}
     assert node.catalog.heads["p"].deferred_retraction_count == 1
     await node.publish_version()
     assert (await node.coordinator.transact(reads=[keys.TAILS, keys.PENDING])).records == {}

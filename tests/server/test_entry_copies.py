@@ -6,7 +6,6 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import msgspec
-import numpy as np
 import pytest
 
 from refbank.banks.history import create_table
@@ -41,16 +40,21 @@ def create_retraction(name):
     return Retraction(contribution_id=name, retracted_by="admin", reason="r", retracted_at=0.0)
 
 
-def test_entry_counts_as_published_only_from_its_own_version_on():
-    contribution, retraction = create_contribution("c"), create_retraction("c")
-    entries = [contribution, retraction, create_contribution("other")]
-    table = create_table([LedgerEntry(contribution=contribution, first_vector_id=0)], 2)
-    history = SimpleNamespace(get_table=lambda: table, find_indices=lambda _: np.array([0, 0, -1]))
-    assert exclude_published(entries, history, 1) == entries
-    assert exclude_published(entries, history, 9) == entries[1:]
-    table["retracted_version"] = 4
-    assert exclude_published(entries, history, 3) == entries[1:]
-    assert exclude_published(entries, history, 4) == entries[2:]
+async def test_entry_counts_as_published_only_from_its_own_version_on(nodes):
+    node = nodes[0]
+    await node.submit_rows(1)
+    await node.publish_version()
+    receipt = await node.submit_rows(2)
+    await node.publish_version()
+    retraction = (await node.retract_contribution(receipt)).retraction
+    await node.publish_version()
+    contribution = Contribution(receipt=receipt, blob="2" * 64, residual_radius=0.5)
+    entries, history = (
+        [contribution, retraction, create_contribution("other")],
+        node.archive.store.history,
+    )
+    for version in (1, 2, 3):
+        assert exclude_published(entries, history, version) == entries[version - 1 :]
     assert exclude_pending(entries, Tail((contribution,))) == entries[1:]
 
 
@@ -71,6 +75,7 @@ def test_recovered_tail_lists_each_entry_once_and_keeps_two_that_share_a_sequenc
     assert entries == [old, early, late, retraction]
     values = RecoveredTails({"a": entries}).encode_values()
     assert values.pop(keys.format_sequence_key("a", "s", 1)) == msgspec.json.encode(old)
+    del values[keys.format_removal_revision_key("a")]
     assert list(values.values()) == list(map(msgspec.json.encode, entries))
 
 

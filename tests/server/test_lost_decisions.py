@@ -19,6 +19,7 @@ from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import list_credentials, revoke_credential
 from refbank.server.ingest import lost_decisions
+from refbank.server.ingest.orphaned_removals import repeat_removals
 from refbank.server.ingest.reviews import Reviews
 from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.ledger.held_uploads import HeldEntry, write_held_blob
@@ -140,7 +141,7 @@ async def test_a_returning_voter_restores_its_held_uploads(nodes, create_voter, 
 async def test_a_superseded_upload_is_not_held_again(nodes, create_voter, old_hold, event):
     node, review = nodes[0], old_hold.review
     if event == "cancelled":
-        await StationUploads(node.archive, node.ingest).cancel_sequence("s", 1)
+        await StationUploads(node.archive).cancel_sequence("s", 1)
     elif event == "rejected":
         key = keys.format_rejected_key("p", review.contribution_id)
         await node.coordinator.transact(puts={key: msgspec.json.encode(old_hold.entry)})
@@ -166,13 +167,14 @@ async def test_held_blobs_are_kept_until_the_old_store_is_read(nodes, create_vot
     assert not voter.may_need_held_blobs()
 
 
-async def test_withdrawn_approvals_are_repeated(nodes, create_voter):
+async def test_withdrawn_approvals_are_repeated(nodes, create_voter, tmp_path):
     approval = Approval(batch_id=3, approved_at=1.0)
     key = keys.format_withdrawn_approvals_prefix("p", "s") + "3"
     await (await create_voter({key: approval})).repeat_decisions()
-    reviews = await StationUploads(nodes[0].archive, nodes[0].ingest).list_reviews("s")
+    nodes[0].archive.orphans = EntryCopies(tmp_path / "part-types/p").list_entries()
+    await repeat_removals(nodes[0].archive)
+    reviews = await StationUploads(nodes[0].archive).list_reviews("s")
     assert reviews.withdrawn_approvals == [approval]
-    assert await nodes[0].read_record(keys.format_quota_key("p", "s"))
 
 
 @pytest.mark.parametrize("is_revoked_in_old_store", [False, True])

@@ -10,18 +10,22 @@ import pytest
 
 from refbank.deployment.recovered_tails import TailRecovery
 from refbank.errors import ConflictError, UnavailableError
-from refbank.protocol.ledger import Contribution, Receipt, Retraction, Withdrawal
+from refbank.protocol.ledger import (
+    Contribution,
+    Receipt,
+    Removal,
+    Retraction,
+    Withdrawal,
+    compute_contribution_id,
+)
 from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.orphans import OrphanRequest
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster import keys
 from refbank.server.ingest.orphans import Orphans, combine_entries
-from refbank.server.merging.publication import Publication
-from refbank.server.problems import list_unreachable_orphans
-from refbank.storage.metadata import Record
 
-CONTRIBUTION_ID = "0" * 32
+CONTRIBUTION_ID = compute_contribution_id("p", "s", "1" * 64)
 APPROVAL = Approval(batch_id=1, approved_at=1.0)
 
 
@@ -64,10 +68,8 @@ def test_a_failed_transfer_is_not_reported_as_missing_vectors(nodes, tmp_path, p
 
 
 @pytest.mark.parametrize("has_concurrent_commit", [False, True])
-def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
-    nodes, monkeypatch, has_concurrent_commit
-):
-    node, row_count, merged_tails = nodes[0], 300_000, []
+def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(nodes, has_concurrent_commit):
+    node, row_count = nodes[0], 300_000
     blob = node.archive.store.write_contribution(np.zeros((row_count, 16), np.float32))
     fields = {"withdrawn_by": "admin", "reason": "r", "withdrawn_at": 0.0}
     entries = [create_contribution(blob, row_count)] + [
@@ -76,17 +78,12 @@ def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
         )
         for start in range(3)
     ]
-    append_to_tail, merge_tail = node.ingest.append_to_tail, Publication._merge_tail
-
-    async def record_round(publication, tail):
-        merged_tails.append(tail)
-        return await merge_tail(publication, tail)
+    append_to_tail = node.ingest.append_to_tail
 
     async def append_and_fail(*arguments):
-        if has_concurrent_commit and not merged_tails:
+        if has_concurrent_commit and not nodes[1].archive.version:
             await nodes[1].submit_rows(1)
             await nodes[1].publish_version()
-            assert merged_tails[0].withdrawals == ()
         if await append_to_tail(*arguments):
             raise UnavailableError("the node crashed after the first append")
         return False
@@ -94,38 +91,15 @@ def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(
     async def run_scenario():
         with pytest.raises(UnavailableError, match="crashed"):
             await restore_entries(node, entries)
-        await node.publish_version()
+        return node.archive.store.read_ledger_chunk(await node.publish_version())
 
-    monkeypatch.setattr(Publication, "_merge_tail", record_round)
     node.ingest.append_to_tail = append_and_fail
-    asyncio.run(run_scenario())
-    tail = merged_tails[-1]
-    assert tail.row_count == row_count
+    chunk = asyncio.run(run_scenario())
+    assert [entry.contribution.receipt.row_count for entry in chunk.entries] == [row_count]
     np.testing.assert_array_equal(
-        np.unique(np.concatenate([item.row_indices for item in tail.withdrawals])),
+        np.unique(np.concatenate([item.row_indices for item in chunk.withdrawals])),
         np.flatnonzero(np.arange(row_count) % 4 != 3),
     )
-
-
-async def test_a_node_that_needs_an_upgrade_is_reported_and_hides_no_other_orphans(nodes):
-    node, contribution = nodes[0], create_contribution("2" * 64, 5)
-    current = SimpleNamespace(can_write=True, admitted=True, members_revision=1)
-    old = SimpleNamespace(can_write=True, admitted=False, members_revision=-1)
-
-    async def call_peer(member, *_):
-        if member == nodes[2].member:
-            raise ConflictError("the ledger chunk has format_version=3")
-        return msgspec.json.encode({"p": [contribution]})
-
-    node.call_peer, node.coordinator.refresh_catalog = call_peer, AsyncMock()
-    node.get_state = lambda member: old if member == nodes[2].member else current
-    (orphan,) = await Orphans(node.coordinator, None, None).list_orphans()
-    assert orphan.node_ids == ("0", "1")
-    records = {keys.EPOCH: Record(b"5", 1)}
-    (problem,) = list_unreachable_orphans(nodes[2].member, old, records)
-    assert "upgrade it" in problem.message
-    assert not list(list_unreachable_orphans(node.member, current, records))
-    assert not list(list_unreachable_orphans(nodes[2].member, old, {}))  # No recovery has run.
 
 
 @pytest.mark.parametrize("step", ["replicate_blobs", "append_to_tail", "replicate_entries"])
@@ -209,8 +183,16 @@ async def test_a_former_archive_is_no_cache_before_its_search_for_orphans(nodes,
     assert archives.list_cached_names() == ["p"]
 
 
-async def test_a_second_recovery_leaves_a_rejected_orphan_out_of_the_ledger(nodes):
+async def test_a_second_recovery_leaves_an_orphan_with_a_rejected_key_out_of_the_ledger(nodes):
     """The node has not searched its disk since the first recovery."""
     assert not await recover_orphan(
         nodes[0], {keys.format_rejected_key("p", CONTRIBUTION_ID): b"{}"}
     )
+
+
+async def test_a_second_recovery_leaves_a_rejected_orphan_out_of_the_ledger(nodes):
+    rejection = Removal(
+        kind="rejection", contribution_id=CONTRIBUTION_ID, author="a", reason="r", created_at=0.0
+    )
+    nodes[0].archive.copies.write_entries([rejection])
+    assert await recover_orphan(nodes[0], {}) == [rejection]

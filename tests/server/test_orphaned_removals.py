@@ -6,11 +6,11 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from refbank.errors import InvalidInputError
 from refbank.protocol.ledger import Retraction, Withdrawal
+from refbank.protocol.removals import unite_removals
 from refbank.server.cluster import keys
 from refbank.server.ingest.orphaned_removals import OrphanedRemovals, repeat_removals
-from refbank.server.ingest.withdrawals import Withdrawals
+from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger.held_uploads import list_review_keys
 
 CONTRIBUTION_ID = "0" * 32
@@ -29,24 +29,20 @@ def create_withdrawal(row_indices, contribution_id=CONTRIBUTION_ID):
 
 def create_removals(node):
     archives = SimpleNamespace(open_archive=AsyncMock(return_value=node.archive))
-    return OrphanedRemovals(node.coordinator, archives, lambda _: node.ingest)
+    return OrphanedRemovals(node.coordinator, archives)
 
 
+@pytest.mark.parametrize("feature_level", [2, 3])
 @pytest.mark.parametrize("review_key", list_review_keys("p", CONTRIBUTION_ID))
-async def test_a_lost_retraction_of_a_held_or_rejected_upload_is_recorded(nodes, review_key):
-    node, write_catalog = nodes[0], nodes[0].archive.coordinator.write_catalog
-
-    async def write_without_conflict(*arguments):
-        result = await write_catalog(*arguments)
-        assert result.succeeded, "without a concurrent writer, every retry would fail too"
-        return result
-
-    node.archive.coordinator.write_catalog = write_without_conflict
+async def test_a_lost_retraction_of_a_held_or_rejected_upload_is_recorded(
+    create_group, tmp_path, review_key, feature_level
+):
+    node = (await create_group(tmp_path, feature_level))[0]
     await node.coordinator.transact(puts={review_key: b"{}"})
     node.archive.copies.write_entries([create_retraction()])
     await node.archive.reconcile_copies()
-    await repeat_removals(node.archive, node.ingest)
-    (unmatched,) = await node.ingest.list_unmatched_retractions()
+    await repeat_removals(node.archive)
+    (unmatched,) = await RemovalSet(node.archive).list_unmatched_retractions()
     assert unmatched.retraction == create_retraction()
 
 
@@ -56,26 +52,24 @@ async def test_recorded_removals_of_published_contributions_join_the_tail(nodes)
     await node.publish_version()
     retraction, withdrawal = create_retraction(ids[0]), create_withdrawal([1], ids[1])
     # A discard can coincide with the background pass.
-    await asyncio.gather(
-        *(create_removals(node).record_removals("p", [retraction, withdrawal]) for _ in range(2))
-    )
-    pending = await Withdrawals(node.archive, node.ingest).read_pending_removals()
+    removals = unite_removals([retraction, withdrawal])
+    await asyncio.gather(*(create_removals(node).record_removals("p", removals) for _ in range(2)))
+    pending = await RemovalSet(node.archive).read_pending_removals()
     assert (pending.retractions, pending.withdrawals) == ((retraction,), (withdrawal,))
 
 
-async def test_too_many_withdrawn_rows_are_refused_until_their_contribution_is_retracted(nodes):
-    node, removals = nodes[0], create_removals(nodes[0])
-    withdrawals = Withdrawals(node.archive, node.ingest)
-    await withdrawals.repeat_withdrawal(create_withdrawal([100_000]))
-    record = await node.read_record(
-        key := keys.format_deferred_withdrawals_key("p", CONTRIBUTION_ID)
-    )
-    node.archive.orphans = [large := create_withdrawal(range(100_000))]
-    await repeat_removals(node.archive, node.ingest)
-    for call in (removals.record_removals("p", [large]), withdrawals.repeat_withdrawal(large)):
-        with pytest.raises(InvalidInputError, match="retract it"):
-            await call
-    assert await node.read_record(key) == record
-    await removals.record_removals("p", [create_retraction()])
-    await removals.record_removals("p", [large])
-    await withdrawals.repeat_withdrawal(large)
+async def test_any_number_of_withdrawn_rows_is_recorded_without_their_contribution(nodes):
+    withdrawals = [create_withdrawal(range(i, 300_000, 3)) for i in range(3)]
+    await create_removals(nodes[0]).record_removals("p", unite_removals(withdrawals))
+    pending = await RemovalSet(nodes[1].archive).read_pending_removals()
+    assert set(pending.withdrawals) == set(withdrawals)
+
+
+async def test_a_removal_of_a_lost_part_type_applies_to_the_next_one_with_its_name(nodes):
+    node, key = nodes[0], keys.PART_TYPES + "p"
+    part_type = await node.read_record(key)
+    await node.coordinator.transact(deletes=[key])
+    await create_removals(node).record_removals("p", unite_removals([create_retraction()]))
+    await node.coordinator.transact(puts={key: part_type.value})
+    (unmatched,) = await RemovalSet(node.archive).list_unmatched_retractions()
+    assert unmatched.retraction == create_retraction()

@@ -105,7 +105,8 @@ async def test_recovery_takes_no_tail_from_a_store_that_missed_the_deletion(node
     old_records = await read_records()
     await replace_part_type(nodes[0])
     tombstones, records = nodes[0].catalog.tombstones.values(), await read_records()
-    assert len(old_records) == 3 and exclude_deleted_records(old_records, tombstones) == {}
+    assert len(old_records) == 4
+    assert exclude_deleted_records(old_records, tombstones).keys() == {keys.FEATURE_LEVEL}
     assert exclude_deleted_records(records, tombstones) == records
 
 
@@ -122,7 +123,10 @@ def test_deletion_covers_every_key_of_the_name_and_none_of_another():
             assert not is_deleted(function("door-2", *others)), name
 
 
-async def test_feature_level_waits_until_every_member_has_been_seen_upgraded(nodes):
+async def test_feature_level_waits_until_every_member_has_been_seen_upgraded(
+    create_group, tmp_path
+):
+    nodes = await create_group(tmp_path, feature_level=0)
     node, states = nodes[0], {"0": FEATURE_LEVEL, "1": FEATURE_LEVEL - 1}
     feature_level = FeatureLevel(node.coordinator)
 

@@ -9,7 +9,7 @@ from refbank.errors import ConflictError, OverloadedError, UnavailableError
 from refbank.server.archive import archive
 from refbank.server.archive.archive import StoreRequest
 from refbank.server.cluster import keys
-from refbank.server.ingest import ingest
+from refbank.server.ingest import ledger
 
 PENDING_KEY = keys.PENDING + "p"
 
@@ -76,7 +76,7 @@ async def test_node_that_missed_a_commit_recognizes_its_contributions(nodes):
 
 
 async def test_hold_stops_acknowledgements(nodes, monkeypatch):
-    monkeypatch.setattr(ingest, "_HOLD_WAIT_SECONDS", 0.0)
+    monkeypatch.setattr(ledger, "_HOLD_WAIT_SECONDS", 0.0)
     await nodes[0].coordinator.transact(puts={keys.HOLDS + "p": b"1"})
     with pytest.raises(OverloadedError):
         await nodes[0].submit_rows(1)

@@ -54,7 +54,7 @@ async def publish_interrupted_version(node, before_removals=None):
 
 async def withdraw_rows(node, contribution_ids, rows):
     items = [RowSelection(contribution_id=key, row_indices=tuple(rows)) for key in contribution_ids]
-    await Withdrawals(node.archive, node.ingest).withdraw_rows(
+    await Withdrawals(node.archive).withdraw_rows(
         WithdrawalRequest(reason="a scratch", contributions=tuple(items)),
         SimpleNamespace(role="admin", subject="a"),
     )

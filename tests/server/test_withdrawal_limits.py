@@ -18,7 +18,7 @@ async def test_large_withdrawals_wait_for_a_version_and_leave_room(nodes, create
         rows = RowSelection(
             contribution_id=receipt.contribution_id, row_indices=tuple(range(row_count))
         )
-        await withdrawals.Withdrawals(node.archive, node.ingest).withdraw_rows(
+        await withdrawals.Withdrawals(node.archive).withdraw_rows(
             WithdrawalRequest(reason="scratches", contributions=(rows,)),
             Credential(credential_id="a", role="admin", subject="a"),
         )

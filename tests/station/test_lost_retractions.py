@@ -8,14 +8,10 @@ import pytest
 from refbank import errors
 from refbank.testing import LocalCluster
 
-ONLY_STATION_KNOWS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the station knows the resend's original"
-)
-
 
 @pytest.mark.parametrize(
     ("is_acknowledged", "syncs_again"),
-    [(False, True), (True, True), pytest.param(True, False, marks=ONLY_STATION_KNOWS)],
+    [(False, True), (True, True), (True, False)],
 )
 def test_a_retraction_that_is_repeated_after_a_partial_resend_applies_to_it(
     clientless_line, tmp_path, monkeypatch, is_acknowledged, syncs_again
@@ -45,10 +41,7 @@ def test_a_retraction_that_is_repeated_after_a_partial_resend_applies_to_it(
         with line.open_station(client=client) as station:
             if is_acknowledged:
                 (resent,) = line.sync_station(station)
-                with pytest.raises(errors.AuthenticationError, match="may retract only"):
-                    client.retract_contribution(
-                        line.part_type, resent.contribution_id, reason="r", lost_digest=lost.digest
-                    )
+                assert (resent.row_count, resent.acknowledged_at) == (1, lost.acknowledged_at)
             else:
                 with monkeypatch.context() as patch:
                     patch.setattr(client, "submit_contribution", refuse_upload)

@@ -210,6 +210,8 @@ class Client:
     check_signed_removals = _make_blocking(AsyncClient.check_signed_removals)
     list_unmatched_retractions = _make_blocking(AsyncClient.list_unmatched_retractions)
     get_pending_removals = _make_blocking(AsyncClient.get_pending_removals)
+    list_removals = _make_blocking(AsyncClient.list_removals)
+    add_removals = _make_blocking(AsyncClient.add_removals)
     find_approval = _make_blocking(AsyncClient.find_approval)
     withdraw_rows = _make_blocking(AsyncClient.withdraw_rows)
     withdraw_approval = _make_blocking(AsyncClient.withdraw_approval)

@@ -18,8 +18,8 @@ from refbank.protocol.ledger import PendingRemovals, Retraction, Withdrawal
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster.administration import apply_revocations
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
+from refbank.server.ledger.side_tables import decode_side_tables
 from refbank.server.ledger.tail import Entry
-from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
 from refbank.storage.blobs import MissingBlobError
 
 logger = logging.getLogger(__name__)
@@ -68,7 +68,7 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
         items += _read_published_removals(directory, catalog.heads.get(name), entry.version)
         items += EntryCopies(directory).list_entries()
     if update := catalog.create_update((0, 0)):
-        items += decode_unmatched_retractions(update.records, name)
+        items += decode_side_tables(update.records, name)
     items = _replace_parts(items)
     removals = PendingRemovals(
         retractions=tuple(dict.fromkeys(i for i in items if isinstance(i, Retraction))),

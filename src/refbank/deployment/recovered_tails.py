@@ -12,9 +12,10 @@ import msgspec
 
 from refbank.banks.contributions import read_contribution
 from refbank.errors import RefbankError, UnavailableError
-from refbank.protocol.ledger import Contribution
+from refbank.protocol.ledger import Contribution, Removal
 from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import Member
+from refbank.protocol.removals import convert_to_stored
 from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -24,26 +25,25 @@ from refbank.server.archive.entry_copies import (
     PART_TYPES_DIRECTORY_NAME,
     EntriesByPartType,
     NodeCopies,
+    exclude_pending,
     exclude_published,
     get_entry_key,
     read_all_copies,
 )
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, Head
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, Catalog, Head
 from refbank.server.cluster.peers import Peers
-from refbank.server.ingest.orphans import read_upload
-from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
+from refbank.server.ledger.snapshot import LedgerSnapshot
 from refbank.server.ledger.tail import (
     Entry,
     Tail,
+    encode_entries,
     format_entry_keys,
     get_contribution_id,
     get_entry_time,
 )
-from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
-from refbank.server.ledger.withdrawn_approvals import select_late_withdrawals
 from refbank.storage.blobs import BlobStore, MissingBlobError
-from refbank.storage.metadata import Record
+from refbank.storage.metadata import Record, TransactionResult
 from refbank.storage.packs import decode_digests
 
 
@@ -71,6 +71,8 @@ class RecoveredTails:
                 # After an earlier recovery, two acknowledged contributions can share a sequence.
                 for key in format_entry_keys(name, entry):
                     values.setdefault(key, msgspec.json.encode(entry))
+            if not all(isinstance(entry, Contribution) for entry in entries):
+                values[keys.format_removal_revision_key(name)] = b"1"
         return values
 
 
@@ -98,7 +100,7 @@ class TailRecovery:
 
     async def _find_missing_blobs(self, member: Member, name: str, digests: list[str]) -> list[str]:
         if digests and member.node_id not in self._directories:
-            with contextlib.suppress(RefbankError):  # It is down, or runs release 0.4.0 or earlier.
+            with contextlib.suppress(RefbankError):  # It is down.
                 path = MISSING_BLOBS_PATH.format(part_type=name)
                 body = await self._peers.call_peer(member, "POST", path, message=digests)
                 return msgspec.json.decode(body, type=list[str])
@@ -185,44 +187,28 @@ class TailRecovery:
         return bool(vectors.shape[1] == archive.part_type.dimension)
 
     async def _select_entries(
-        self, name: str, entries: Sequence[Entry]
-    ) -> tuple[list[Entry], list[Entry]]:
-        """Split the unpublished `entries` into those that can be published, and the others."""
-        archive = await self._open_archive(name)
-        history, kept_ids = archive.store.history, set()
-        kept: list[Entry] = []
-        dropped: list[Entry] = []
-        for entry in exclude_published(entries, history, archive.version):
-            if not isinstance(entry, Contribution):
-                is_kept = entry.contribution_id in kept_ids or bool(
-                    await archive.fetcher.read_locally(
-                        history.get_contribution, entry.contribution_id
-                    )
-                )
-            elif is_kept := await self._has_vectors(archive, entry):
-                kept_ids.add(entry.receipt.contribution_id)
-            (kept if is_kept else dropped).append(entry)
-        return kept, dropped
-
-    async def _list_recorded_removals(
         self, name: str, entries: Sequence[Entry], old_records: Mapping[str, Record]
-    ) -> list[Entry]:
-        """Return the removals that were recorded while contributions in `entries` were orphans."""
-        archive, update = (
-            await self._archives.open_archive(name),
-            self._catalog.create_update((0, 0)),
-        )
-        records = {**old_records, **(update.records if update else {})}
-        removals: list[Entry] = []
-        for entry in entries:
-            if isinstance(entry, Contribution):
-                contribution_id = entry.receipt.contribution_id
-                if retraction := find_unmatched_retraction(records, name, contribution_id):
-                    removals.append(retraction)
-                deferred = decode_deferred_withdrawals(records, name, contribution_id)
-                upload = await read_upload(archive, entry)
-                removals += [*deferred, *select_late_withdrawals(records, upload, deferred)]
-        return removals
+    ) -> tuple[list[Entry], list[Entry]]:
+        """Split the unpublished `entries` into the new tail, and those that it cannot have."""
+        archive, update = await self._open_archive(name), self._catalog.create_update((0, 0))
+        unpublished = exclude_published(entries, archive.store.history, archive.version)
+        kept = [
+            entry
+            for entry in unpublished
+            if not isinstance(entry, Contribution) or await self._has_vectors(archive, entry)
+        ]
+        records = {key: r for key, r in old_records.items() if not key.startswith(keys.TAILS)}
+        records |= update.records if update else {}
+        records |= {key: Record(value, 0) for key, value in encode_entries(name, *kept).items()}
+        snapshot = LedgerSnapshot(archive.store, name, TransactionResult(True, 0, records))
+        matched, _ = await archive.fetcher.read_locally(snapshot.plan_addition, snapshot.pending)
+        if self._catalog.feature_level < FEATURE_LEVEL_0_6:  # Its tails have only matched removals.
+            kept = [entry for entry in kept if isinstance(entry, Contribution)]
+        kept = order_entries(kept, map(convert_to_stored, matched))
+        dropped = exclude_pending(unpublished, Tail.create(kept))
+        # As orphans, they join the removal set as soon as that is possible.
+        archive.copies.write_entries([e for e in dropped if not isinstance(e, Contribution)])
+        return kept, dropped
 
     async def recover_tails(
         self, old_records: Mapping[str, Record], *, may_have_old_disks: bool
@@ -246,15 +232,22 @@ class TailRecovery:
             copies = [e for r in (*replies, own_copies) for e in r.entries.get(part_type_id, ())]
             # A restored or resent contribution has the same ID, but is another entry.
             undecided = {e for r in replies for e in r.undecided.get(part_type_id, ())}
+            old_entries = Tail.decode(old_records, name).list_entries()
+            rejected_ids = {
+                e.target
+                for e in (*old_entries, *copies)
+                if isinstance(e, Removal) and e.kind == "rejection"
+            }
+            prefix = keys.format_rejected_key(name, "")
+            rejected_ids.update(k.removeprefix(prefix) for k in old_records if k.startswith(prefix))
             undecided.update(  # `orphans restore` refuses these too.
                 e
                 for e in copies
-                if isinstance(e, Contribution)
-                and keys.format_rejected_key(name, e.receipt.contribution_id) in old_records
+                if isinstance(e, Contribution) and get_contribution_id(e) in rejected_ids
             )
             undecided_ids.update(map(get_contribution_id, undecided))
             copies = [entry for entry in copies if entry not in undecided]
-            entries = order_entries(Tail.decode(old_records, name).list_entries(), copies)
+            entries = order_entries(old_entries, copies)
             if part_type is None:
                 result.dropped += entries
                 continue
@@ -268,10 +261,9 @@ class TailRecovery:
             if may_have_old_disks or is_unread or name in result.lost_heads:
                 result.incomplete_part_types.append(name)
             if entries:
-                result.entries[name], dropped = await self._select_entries(name, entries)
+                result.entries[name], dropped = await self._select_entries(
+                    name, entries, old_records
+                )
                 result.dropped += dropped
-                kept = result.entries[name]
-                removals = await self._list_recorded_removals(name, kept, old_records)
-                result.entries[name] = order_entries(kept, removals)
         result.dropped = [e for e in result.dropped if get_contribution_id(e) not in undecided_ids]
         return result

@@ -29,6 +29,7 @@ from refbank.errors import (
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member
+from refbank.protocol.removals import convert_to_stored
 from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
@@ -66,8 +67,9 @@ from refbank.server.identity.label import (
 )
 from refbank.server.identity.poller import IdentityPoller, create_node_transport
 from refbank.server.identity.store import check_store_records, confine_store
-from refbank.server.ingest.lost_decisions import find_part_type_id, list_lost_removals
+from refbank.server.ingest.lost_decisions import find_part_type_id
 from refbank.server.keyring import derive_scorer_credential
+from refbank.server.ledger.snapshot import decode_removals
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.server.rejoin.progress import Progress
 from refbank.server.rejoin.sqlite_check import list_data_directories
@@ -307,16 +309,14 @@ class _Recovery:
         finally:
             heartbeats.cancel()
 
-    def _copy_own_withdrawals(
-        self, own_records: Mapping[str, Record], old_records: Mapping[str, Record]
-    ) -> None:
-        """Keep those that the merged `old_records` lack as orphans, as a returning voter does."""
+    def _copy_unassigned_removals(self, records: Mapping[str, Record]) -> None:
+        """Keep those of lost part types as orphans, as a returning voter does."""
         directory = self._config.data_directory / PART_TYPES_DIRECTORY_NAME
-        prefix = keys.DEFERRED_WITHDRAWALS
-        for name in {key.split("/")[2] for key in own_records if key.startswith(prefix)}:
-            if part_type_id := find_part_type_id(self._catalog, name, own_records):
-                removals = list_lost_removals(name, own_records, old_records)
-                EntryCopies(directory / part_type_id).write_entries(removals)
+        for name, removals in decode_removals(records).items():
+            part_type_id = find_part_type_id(self._catalog, name, records)
+            if part_type_id and name not in self._catalog.part_types:
+                entries = list(map(convert_to_stored, removals))
+                EntryCopies(directory / part_type_id).write_entries(entries)
 
     def _create_credential_values(
         self, old_records: Mapping[str, Record], lost_node_ids: Collection[str]
@@ -369,8 +369,8 @@ class _Recovery:
             filter(None, snapshots.values()), self._catalog.tombstones.values()
         )
         tails = await self._recover_tails(old_records)
-        if own_snapshot := snapshots[self._config.node_id]:
-            self._copy_own_withdrawals(own_snapshot.records, old_records)
+        for snapshot in filter(None, snapshots.values()):
+            self._copy_unassigned_removals(snapshot.records)
         next_versions = [
             max(
                 head.next_version,
@@ -385,7 +385,10 @@ class _Recovery:
         epoch = max(time.time_ns() // 10**6, self._catalog.position[0] + 1, *next_versions)
 
         # Every bank is published again, because a station's floor may be a lost version.
-        pending_names = {*self._catalog.heads, *(name for name, e in tails.entries.items() if e)}
+        pending_names = {
+            *self._catalog.heads,
+            *(name for name, e in tails.entries.items() if _list_ids(e, Contribution)),
+        }
         kept_prefixes = (keys.REVIEWS, keys.UNMATCHED_RETRACTIONS)
         values = {
             **tails.encode_values(),  # one transaction each, since a tail is ordered by revision

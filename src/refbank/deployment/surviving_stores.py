@@ -9,22 +9,23 @@ from collections.abc import Collection, Iterable, Mapping
 import msgspec
 
 from refbank.errors import RefbankError
-from refbank.protocol.ledger import Withdrawal
 from refbank.protocol.messages import Member, Tombstone
+from refbank.protocol.removals import convert_to_stored
 from refbank.protocol.transport import Transport
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch, decode_tombstones
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.offline_store import RECOVERED_KEYS, STORE_SNAPSHOT_PATH
-from refbank.server.ingest.orphans import select_withdrawals
 from refbank.server.ledger.held_uploads import HeldEntry, list_held_keys
+from refbank.server.ledger.snapshot import decode_removals
+from refbank.server.ledger.tail import encode_entries
 from refbank.server.rejoin.stores import create_ssl_context
 from refbank.storage.etcd_client import EtcdClient
 from refbank.storage.etcd_store import encode_cached_read, run_transaction
 from refbank.storage.metadata import Record, TransactionResult
 
 _SNAPSHOT_TIMEOUT_SECONDS = 180.0
-# A station's withdrawn approvals are read only if it has a quota key.
+# Below feature level 3, the side tables must keep their records, and a quota key enables them.
 _UNION_KEYS = (keys.CREDENTIALS, keys.UNMATCHED_RETRACTIONS, keys.WITHDRAWN_APPROVALS, keys.QUOTAS)
 
 
@@ -72,15 +73,13 @@ def _add_rejection(records: dict[str, Record], other: Mapping[str, Record], key:
         records.setdefault(reservation_key, other[reservation_key])
 
 
-def _add_withdrawals(records: dict[str, Record], key: str, record: Record) -> None:
-    own, other = (
-        msgspec.json.decode(item.value, type=list[Withdrawal])
-        for item in (records.setdefault(key, record), record)
-    )
-    row_indices = {index for item in own for index in item.row_indices}
-    if added := [item for item in other if not row_indices.issuperset(item.row_indices)]:
-        merged = select_withdrawals(own + added, is_with_contribution=True)
-        records[key] = Record(msgspec.json.encode(merged), record.revision)
+def _add_removals(records: dict[str, Record], other: Mapping[str, Record]) -> None:
+    """Add those that `records` lacks to its tails."""
+    known = decode_removals(records)
+    for name, removals in decode_removals(other).items():
+        known_ids = {item.removal_id for item in known.get(name, ())}
+        entries = (convert_to_stored(r) for r in removals if r.removal_id not in known_ids)
+        records |= {key: Record(value, 0) for key, value in encode_entries(name, *entries).items()}
 
 
 def merge_snapshots(
@@ -99,6 +98,5 @@ def merge_snapshots(
                 records.setdefault(key, record)
             elif key.startswith(keys.REJECTED_UPLOADS):
                 _add_rejection(records, other, key)
-            elif keys.HELD_UPLOADS + key.removeprefix(keys.DEFERRED_WITHDRAWALS) in records:
-                _add_withdrawals(records, key, record)
+        _add_removals(records, other)
     return dict(sorted(records.items(), key=lambda item: (item[0] in newest, item[1].revision)))

@@ -6,6 +6,7 @@ is therefore a set union, whatever its source and order.
 
 from __future__ import annotations
 
+import itertools
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Annotated
@@ -14,6 +15,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import replace
 
+from refbank.errors import InvalidInputError
 from refbank.protocol.ledger import (
     LedgerChunk,
     Removal,
@@ -22,7 +24,7 @@ from refbank.protocol.ledger import (
     compute_contribution_id,
     format_station_target,
 )
-from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.limits import MAX_SEQUENCE, validate_name
 from refbank.protocol.origins import Approval, Original, Origins
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_ROW_COUNT
 
@@ -110,6 +112,45 @@ def unite_removals(items: Iterable[StoredRemoval]) -> list[Removal]:
         removal = convert_to_removal(item)
         united.setdefault(removal.removal_id, removal)
     return list(united.values())
+
+
+def split_removals(
+    removals: Iterable[Removal], max_count: int, max_bytes: int
+) -> Iterator[list[Removal]]:
+    """Yield consecutive batches within both limits. One that is larger by itself comes alone."""
+    batch, byte_count = list[Removal](), 0
+    for removal in removals:
+        size = len(msgspec.json.encode(removal))
+        if batch and (len(batch) == max_count or byte_count + size > max_bytes):
+            yield batch
+            batch, byte_count = [], 0
+        batch.append(removal)
+        byte_count += size
+    if batch:
+        yield batch
+
+
+def validate_removal(removal: Removal) -> Removal:
+    """Raise InvalidInputError unless a client's record has exactly one well-formed target."""
+    is_withdrawal, indices = removal.kind == "withdrawal", removal.row_indices
+    if removal.contribution_id is None:
+        validate_name(removal.station_id or "", "station_id")
+        has_batch = removal.approval is not None and removal.approval.identity is not None
+        is_valid = is_withdrawal and has_batch and not indices
+    else:
+        validate_name(removal.contribution_id, "contribution_id")
+        is_valid = removal.station_id is None and is_withdrawal == bool(indices)
+    is_ascending = all(a < b for a, b in itertools.pairwise(indices))
+    # The conversion changes a record with a misplaced approval, or with the author of a part.
+    if not (
+        is_valid and is_ascending and convert_to_removal(convert_to_stored(removal)) == removal
+    ):
+        raise InvalidInputError(
+            f"the {removal.kind} of {removal.target} by author={removal.author!r} is invalid; "
+            "expected a contribution_id, for a withdrawal with ascending row_indices, or else a "
+            "withdrawal with a station_id and an approval that has a time or a digest"
+        )
+    return removal
 
 
 def list_chunk_removals(chunk: LedgerChunk) -> list[Removal]:

@@ -190,7 +190,7 @@ class Node:
         self._orphan_marker = OrphanMarker(
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
-        self.removals = OrphanedRemovals(self.coordinator, self.archives, self.create_ingest)
+        self.removals = OrphanedRemovals(self.coordinator, self.archives)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
         self._packer = Packer(self.archives, config.node_id)

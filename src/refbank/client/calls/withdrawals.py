@@ -14,8 +14,10 @@ from refbank.client.calls.ledger import LedgerCalls
 from refbank.errors import InvalidInputError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
-from refbank.protocol.ledger import PendingRemovals
+from refbank.protocol.ledger import PendingRemovals, Removal
+from refbank.protocol.limits import MAX_JSON_BYTES
 from refbank.protocol.origins import Approval
+from refbank.protocol.removals import AddedRemovals, RemovalList, split_removals, unite_removals
 from refbank.protocol.withdrawals import (
     MAX_WITHDRAWN_CONTRIBUTION_COUNT,
     ApprovalSelection,
@@ -23,6 +25,8 @@ from refbank.protocol.withdrawals import (
     WithdrawalRequest,
     WithdrawalResult,
 )
+
+_REQUEST_REMOVAL_COUNT = 1000
 
 
 def _convert_indices(value: Any) -> object:
@@ -54,6 +58,45 @@ class WithdrawalCalls(LedgerCalls):
         """Return the retractions and withdrawals that await a version, from a quorum."""
         path = format_path(part_type, "pending-removals")
         return await self._request("GET", path, PendingRemovals, timeout_seconds)
+
+    async def list_removals(
+        self, part_type: str, after_version: int = 0, *, timeout_seconds: float = TIMEOUT
+    ) -> list[Removal]:
+        """Return every retraction, withdrawal and rejection, published or not, from a quorum.
+
+        Those that a version up to `after_version` records may be omitted.
+        """
+        path, removals = format_path(part_type, "removals"), list[Removal]()
+        cursor: int | None = after_version
+        while cursor is not None:
+            page: RemovalList = await self._request_ledger(
+                part_type,
+                "GET",
+                path,
+                RemovalList,
+                timeout_seconds,
+                query={"after_version": cursor},
+            )
+            removals += page.removals
+            cursor = page.next_after_version
+        return unite_removals(removals)
+
+    async def add_removals(
+        self, part_type: str, removals: Sequence[Removal], *, timeout_seconds: float = TIMEOUT
+    ) -> list[str]:
+        """Record `removals` with their authors and times, whether or not their targets exist.
+
+        A repetition has no effect. Return the contributions that a later version changes because of
+        them; `wait_until_retracted` accepts each.
+        """
+        path, contribution_ids = format_path(part_type, "removals"), list[str]()
+        max_bytes = MAX_JSON_BYTES - 2 * _REQUEST_REMOVAL_COUNT  # The rest is for the separators.
+        for batch in split_removals(removals, _REQUEST_REMOVAL_COUNT, max_bytes):
+            added = await self._request_ledger(
+                part_type, "POST", path, AddedRemovals, timeout_seconds, message=batch
+            )
+            contribution_ids += added.contribution_ids
+        return list(dict.fromkeys(contribution_ids))
 
     async def withdraw_rows(
         self,

@@ -61,8 +61,8 @@ from refbank.server.api.uploads import MAX_UPLOAD_BYTES, UploadApi
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version
-from refbank.server.ingest.bulk_retractions import retract_contributions
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.retractions import Retractions
 from refbank.server.node import Node
 
 
@@ -114,6 +114,9 @@ class ContributionApi:
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Ingest]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
         return archive, self._node.create_ingest(archive)
+
+    async def _open_retractions(self, request: web.Request) -> Retractions:
+        return Retractions(await self._node.archives.open_archive(request.match_info["part_type"]))
 
     async def submit_contribution(self, request: web.Request) -> web.Response:
         parameters = {
@@ -210,23 +213,23 @@ class ContributionApi:
         return create_json_response(await ingest.read_contribution(contribution_id))
 
     async def _authorize_station_retraction(
-        self, ingest: Ingest, station_id: str, receipt: Receipt, lost_digest: str | None
+        self, ledger: Retractions, station_id: str, receipt: Receipt, lost_digest: str | None
     ) -> None:
         """Permit a station only to repeat a retraction that a restore or a recovery has lost."""
-        name, unmatched_keys, original = receipt.part_type, [], None
+        name, original, is_unmatched = receipt.part_type, None, False
         if lost_digest is not None:
             validate_digest(lost_digest, "lost_digest")
             lost_id = compute_contribution_id(name, station_id, lost_digest)
-            unmatched_keys.append(keys.format_unmatched_key(name, lost_id))
+            unmatched = await ledger.list_unmatched_retractions()
+            is_unmatched = any(item.retraction.contribution_id == lost_id for item in unmatched)
             with contextlib.suppress(NotFoundError, ReviewError):
-                original = await ingest.read_contribution(lost_id)  # if it has been restored since
-        reads = [keys.FIRST_VERSION, *unmatched_keys]
-        records = (await self._node.coordinator.transact(reads=reads)).records
+                original = await ledger.read_contribution(lost_id)  # if it has been restored since
+        records = (await self._node.coordinator.transact(reads=[keys.FIRST_VERSION])).records
         restored_at = decode_first_version(records) / 1000  # Unix milliseconds, or 1
         acknowledged_at = receipt.acknowledged_at
         if original and original.retraction and original.retraction.retracted_by != station_id:
             acknowledged_at = min(acknowledged_at, original.receipt.acknowledged_at)
-        is_lost = acknowledged_at <= restored_at or records.keys() & unmatched_keys
+        is_lost = acknowledged_at <= restored_at or is_unmatched
         if receipt.station_id != station_id or not is_lost:
             raise AuthenticationError(
                 f"station {station_id!r} may retract only its own contributions that were "
@@ -241,14 +244,14 @@ class ContributionApi:
             reason=(await read_message(request, RetractionRequest)).reason,
             retracted_at=time.time(),
         )
-        _, ingest = await self._open_ledger(request)
+        ledger = await self._open_retractions(request)
         if credential.role == "station":
-            record = await ingest.read_contribution(retraction.contribution_id)
+            record = await ledger.read_contribution(retraction.contribution_id)
             query = parse_parameters(request.query, RetractionQuery)
             await self._authorize_station_retraction(
-                ingest, credential.subject, record.receipt, query.lost_digest
+                ledger, credential.subject, record.receipt, query.lost_digest
             )
-        return create_json_response(await ingest.retract_contribution(retraction))
+        return create_json_response(await ledger.retract_contribution(retraction))
 
     async def retract_contributions(self, request: web.Request) -> web.Response:
         message, retracted_at = await read_message(request, BulkRetractionRequest), time.time()
@@ -261,12 +264,12 @@ class ContributionApi:
             )
             for contribution_id in message.contribution_ids
         ]
-        archive, ingest = await self._open_ledger(request)
-        return create_json_response(await retract_contributions(archive, ingest, retractions))
+        ledger = await self._open_retractions(request)
+        return create_json_response(await ledger.retract_contributions(retractions))
 
     async def list_unmatched_retractions(self, request: web.Request) -> web.Response:
-        _, ingest = await self._open_ledger(request)
-        return create_json_response(await ingest.list_unmatched_retractions())
+        ledger = await self._open_retractions(request)
+        return create_json_response(await ledger.list_unmatched_retractions())
 
     async def list_stations(self, request: web.Request) -> web.Response:
         archive, _ = await self._open_ledger(request)

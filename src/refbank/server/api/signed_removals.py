@@ -1,4 +1,4 @@
-"""The endpoints that serve signed removals, and accept them after a restore or a recovery."""
+"""The endpoints that list the removal set, and add to it what a restore or a recovery has lost."""
 
 from __future__ import annotations
 
@@ -8,8 +8,8 @@ import time
 from aiohttp import web
 
 from refbank.protocol.identity import classify_cluster
-from refbank.protocol.ledger import Withdrawal
-from refbank.protocol.limits import validate_name
+from refbank.protocol.ledger import Removal
+from refbank.protocol.removals import AddedRemovals, RemovalListQuery, validate_removal
 from refbank.protocol.signed_removals import (
     RemovalCheck,
     RemovalQuery,
@@ -23,9 +23,9 @@ from refbank.server.api.requests import (
     parse_parameters,
     read_message,
 )
-from refbank.server.api.routes import ADMINISTRATORS, CONTRIBUTORS, PART_TYPE, Endpoint
-from refbank.server.ingest.lost_removals import read_removal_page, repeat_removals
-from refbank.server.ingest.withdrawals import Withdrawals
+from refbank.server.api.routes import ADMINISTRATORS, CONTRIBUTORS, PART_TYPE, READERS, Endpoint
+from refbank.server.ingest.removal_set import RemovalSet
+from refbank.server.ingest.signed_removals import add_signed_removals, read_removal_page
 from refbank.server.node import Node
 
 logger = logging.getLogger(__name__)
@@ -37,28 +37,43 @@ class SignedRemovalApi:
 
     def list_endpoints(self) -> list[Endpoint]:
         pages, checks = PART_TYPE + "/signed-removals", PART_TYPE + "/removal-checks"
-        restored = PART_TYPE + "/restore/withdrawals"
+        removals, restored = PART_TYPE + "/removals", PART_TYPE + "/restore/withdrawals"
         return [
+            Endpoint("GET", removals, self.list_removals, READERS, "group"),
+            Endpoint("POST", removals, self.add_removals, ADMINISTRATORS, "group"),
             Endpoint("POST", restored, self.restore_withdrawal, ADMINISTRATORS, "group"),
             Endpoint("GET", pages, self.get_signed_removals, CONTRIBUTORS, "group"),
             Endpoint("POST", checks, self.check_signed_removals, CONTRIBUTORS, "group"),
         ]
 
+    async def list_removals(self, request: web.Request) -> web.Response:
+        query = parse_parameters(request.query, RemovalListQuery)
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        return create_json_response(await RemovalSet(archive).list_removals(query.after_version))
+
+    async def add_removals(self, request: web.Request) -> web.Response:
+        removals = list(map(validate_removal, await read_message(request, list[Removal])))
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        contribution_ids = await RemovalSet(archive).add_removals(removals)
+        return create_json_response(AddedRemovals(contribution_ids=contribution_ids))
+
     async def restore_withdrawal(self, request: web.Request) -> web.Response:
         message = await read_message(request, WithdrawalRequest)
-        archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        withdrawals = Withdrawals(archive, self._node.create_ingest(archive))
-        for rows in message.contributions:
-            item = Withdrawal(
-                contribution_id=validate_name(rows.contribution_id, "contribution_id"),
+        removals = [
+            Removal(
+                kind="withdrawal",
+                contribution_id=rows.contribution_id,
                 row_indices=tuple(sorted(set(rows.row_indices))),
                 approval=message.approval,
-                withdrawn_by=request[CREDENTIAL_KEY].subject,
+                author=request[CREDENTIAL_KEY].subject,
                 reason=message.reason,
-                withdrawn_at=time.time(),
+                created_at=time.time(),
             )
-            if item.row_indices and await withdrawals.repeat_withdrawal(item):
-                await archive.replicate_entries([item])  # The copies outlive the metadata store.
+            for rows in message.contributions
+            if rows.row_indices
+        ]
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        await RemovalSet(archive).add_removals(list(map(validate_removal, removals)))
         return create_json_response(message)
 
     async def get_signed_removals(self, request: web.Request) -> web.Response:
@@ -85,6 +100,4 @@ class SignedRemovalApi:
         await node.coordinator.refresh_catalog()  # It may lack the last step of the restore.
         if classify_cluster(statement.cluster, node.identity.get_identity()) == "foreign":
             return create_json_response(RemovalCheck(outcome="ignored"))
-        return create_json_response(
-            await repeat_removals(archive, node.create_ingest(archive), statement)
-        )
+        return create_json_response(await add_signed_removals(archive, statement))

@@ -32,6 +32,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.archive.station_ledger import read_station_changes
 from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYTES, RelayedReport
 from refbank.server.ingest.station_uploads import StationUploads
+from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.node import Node
 from refbank.server.station_reports import PEER_TIME_PARAMETER, REPLICA_REPORTS_PARAMETER
 
@@ -121,7 +122,7 @@ class StationApi:
 
     async def _open_uploads(self, request: web.Request) -> tuple[Archive, StationUploads]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        return archive, StationUploads(archive, self._node.create_ingest(archive))
+        return archive, StationUploads(archive)
 
     async def list_station_reviews(self, request: web.Request) -> web.Response:
         _, uploads = await self._open_uploads(request)
@@ -139,8 +140,10 @@ class StationApi:
     async def record_withdrawn_approval(self, request: web.Request) -> web.Response:
         _authorize_station(request, station_id := _get_station_id(request))
         approval = await read_message(request, Approval)
-        _, uploads = await self._open_uploads(request)
-        await uploads.record_withdrawn_approval(station_id, approval)
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        await Withdrawals(archive).withdraw_batch(
+            station_id, approval, request[CREDENTIAL_KEY].subject
+        )
         return create_json_response(approval)
 
     async def list_approvals(self, request: web.Request) -> web.Response:

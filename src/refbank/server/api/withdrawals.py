@@ -47,7 +47,7 @@ class WithdrawalApi:
 
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Withdrawals]:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        return archive, Withdrawals(archive, self._node.create_ingest(archive))
+        return archive, Withdrawals(archive)
 
     async def _find_record(self, archive: Archive, vector_id: int) -> ContributionRecord:
         await archive.read_head()
@@ -66,9 +66,7 @@ class WithdrawalApi:
         if record is None:
             receipt = (await self._find_record(archive, vector_id)).receipt
             # The tail may have a retraction or withdrawals that no version lists yet.
-            record = await self._node.create_ingest(archive).read_contribution(
-                receipt.contribution_id
-            )
+            record = await withdrawals.read_contribution(receipt.contribution_id)
         return create_json_response(await withdrawals.trace_row(record, vector_id))
 
     async def find_approval(self, request: web.Request) -> web.Response:

@@ -19,8 +19,9 @@ import msgspec
 from refbank.banks.history import History
 from refbank.banks.store import PartTypeStore, read_ledger_chunk
 from refbank.formats import decode_record
-from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
+from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawal
 from refbank.protocol.limits import validate_name
+from refbank.protocol.removals import convert_to_removal, convert_to_stored
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
 from refbank.system.files import (
@@ -35,7 +36,7 @@ ENTRY_COPIES_PATH = "/internal/entry-copies"
 MISSING_BLOBS_PATH = "/internal/part-types/{part_type}/missing-blobs"
 PART_TYPES_DIRECTORY_NAME = "part-types"
 _WRITE_THREAD_COUNT = 8
-_KINDS = ("contribution", "retraction", "withdrawal")
+_KINDS = ("contribution", "retraction", "withdrawal", "removal")
 
 EntriesByPartType = dict[str, list[Entry]]
 
@@ -44,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 class _EntryCopy(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
-    entry: Contribution | Retraction | Withdrawal
+    entry: Entry
 
 
 def _encode_copy(entry: Entry) -> bytes:
@@ -63,6 +64,8 @@ def get_entry_key(entry: Entry) -> tuple[str, str]:
     """Return the kind of `entry`, and its ID among those of that kind."""
     if isinstance(entry, Withdrawal):
         return "withdrawal", entry.withdrawal_id
+    if isinstance(entry, Removal):
+        return "removal", entry.removal_id
     kind = "retraction" if isinstance(entry, Retraction) else "contribution"
     return kind, get_contribution_id(entry)
 
@@ -70,20 +73,32 @@ def get_entry_key(entry: Entry) -> tuple[str, str]:
 def exclude_published(entries: Sequence[Entry], history: History, max_version: int) -> list[Entry]:
     """Return the `entries` that no version of `history` up to `max_version` lists."""
     indices = history.find_indices(list(map(get_contribution_id, entries))).tolist()
-    table = history.get_table()
+    versions = history.get_table()["version"]
+    removals = [convert_to_removal(e) for e in entries if not isinstance(e, Contribution)]
+    unrecorded = set(history.exclude_recorded(removals, max_version))
 
     def is_published(entry: Entry, index: int) -> bool:
-        if isinstance(entry, Withdrawal):
-            return 0 < history.get_withdrawal_version(entry) <= max_version
-        column = "retracted_version" if isinstance(entry, Retraction) else "version"
-        return index >= 0 and bool(0 < table[column][index] <= max_version)
+        if isinstance(entry, Contribution):
+            return index >= 0 and bool(versions[index] <= max_version)
+        if (
+            isinstance(entry, Withdrawal)
+            and 0 < history.get_withdrawal_version(entry) <= max_version
+        ):
+            return True  # A part of a split removal has an ID of its own.
+        return convert_to_removal(entry) not in unrecorded
 
     return [e for e, index in zip(entries, indices, strict=True) if not is_published(e, index)]
 
 
+def _identify_entry(entry: Entry) -> str:
+    if isinstance(entry, Contribution):
+        return entry.receipt.contribution_id
+    return convert_to_removal(entry).removal_id
+
+
 def exclude_pending(entries: Iterable[Entry], tail: Tail) -> list[Entry]:
-    pending_keys = set(map(get_entry_key, tail.list_entries()))
-    return [entry for entry in entries if get_entry_key(entry) not in pending_keys]
+    pending_ids = set(map(_identify_entry, tail.list_entries()))
+    return [entry for entry in entries if _identify_entry(entry) not in pending_ids]
 
 
 def find_absent_ids(entries: Sequence[Entry], history: History, tail: Tail) -> set[str]:
@@ -169,18 +184,26 @@ class EntryCopies:
             except MissingBlobError as error:
                 logger.warning("cannot keep the entries of version=%d: %s", item.version, error)
                 continue
-            self.write_entries(
-                [*chunk.retractions, *chunk.withdrawals, *(e.contribution for e in chunk.entries)]
-            )
+            removals = [
+                *chunk.retractions,
+                *chunk.withdrawals,
+                *map(convert_to_stored, chunk.removals),
+            ]
+            self.write_entries([*removals, *(entry.contribution for entry in chunk.entries)])
+
+    def _read_copy(self, path: Path) -> Entry | None:
+        if (content := read_checked_file(path)) is None:
+            return None
+        return decode_record(content, _EntryCopy, ENTRY_COPY_FORMAT_VERSION, str(path)).entry
+
+    def find_contribution(self, contribution_id: str) -> Contribution | None:
+        entry = self._read_copy(self.directory / f"{contribution_id}.contribution")
+        return entry if isinstance(entry, Contribution) else None
 
     def list_entries(self) -> list[Entry]:
         """Return the entries of all intact copies."""
         paths = [path for kind in _KINDS for path in self.directory.glob(f"*.{kind}")]
-        return [
-            decode_record(content, _EntryCopy, ENTRY_COPY_FORMAT_VERSION, str(path)).entry
-            for path in sorted(paths)
-            if (content := read_checked_file(path)) is not None
-        ]
+        return list(filter(None, map(self._read_copy, sorted(paths))))
 
     def delete_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:

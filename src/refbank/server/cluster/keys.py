@@ -85,6 +85,21 @@ def format_retraction_key(part_type: str, contribution_id: str) -> str:
     return f"{format_entry_prefix(part_type)}retraction/{contribution_id}"
 
 
+def format_removal_prefix(part_type: str) -> str:
+    """Its keys hold the removals that name no rows directly: rejections and withdrawn batches."""
+    return f"{format_entry_prefix(part_type)}removal/"
+
+
+def format_removal_revision_key(part_type: str) -> str:
+    """Each append of removals writes it, also one that needs no version. A commit checks it."""
+    return f"{format_tail_prefix(part_type)}removal-revision"
+
+
+def format_removal_time_key(part_type: str) -> str:
+    """Its value is the time since which a removal in the tail has needed a version."""
+    return f"{format_tail_prefix(part_type)}removal-time"
+
+
 def format_priority_key(part_type: str, contribution_id: str) -> str:
     """Return the key that marks a pending retraction as repeated by a single request."""
     return f"{format_tail_prefix(part_type)}priorities/{contribution_id}"
@@ -101,7 +116,7 @@ def format_withdrawal_prefix(part_type: str, contribution_id: str | None = None)
 
 
 def format_staged_prefix(part_type: str, contribution_id: str | None = None) -> str:
-    """Its keys hold withdrawals that are in the tail only while their contribution is."""
+    """Its keys hold withdrawals that release 0.5.0 wrote ahead of their contribution."""
     prefix = f"{format_tail_prefix(part_type)}staged/"
     return prefix if contribution_id is None else f"{prefix}{contribution_id}/"
 
@@ -111,6 +126,7 @@ def list_prefixes_except_retractions(part_type: str) -> list[str]:
     return [
         format_contribution_key(part_type, ""),
         format_withdrawal_prefix(part_type),
+        format_removal_prefix(part_type),
         format_staged_prefix(part_type),
         f"{format_tail_prefix(part_type)}sequences/",
     ]
@@ -120,8 +136,9 @@ def format_deferred_withdrawals_key(part_type: str, contribution_id: str) -> str
     return f"{DEFERRED_WITHDRAWALS}{part_type}/{contribution_id}"
 
 
-def format_withdrawn_approvals_prefix(part_type: str, station_id: str) -> str:
-    return f"{WITHDRAWN_APPROVALS}{part_type}/{station_id}/"
+def format_withdrawn_approvals_prefix(part_type: str, station_id: str | None = None) -> str:
+    prefix = f"{WITHDRAWN_APPROVALS}{part_type}/"
+    return prefix if station_id is None else f"{prefix}{station_id}/"
 
 
 def format_unmatched_key(part_type: str, contribution_id: str) -> str:

@@ -13,7 +13,9 @@ import msgspec
 
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.credentials import UNLISTED_SUBJECT
+from refbank.protocol.ledger import Removal
 from refbank.protocol.part_type_ids import compute_current_generation, parse_generation
+from refbank.protocol.removals import convert_to_stored
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
@@ -34,24 +36,12 @@ from refbank.server.etcd.offline_store import (
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
 from refbank.server.etcd.wal import list_wal_files
 from refbank.server.ingest.lost_holds import restore_holds
-from refbank.server.ledger.held_uploads import (
-    HeldEntry,
-    decode_deferred_withdrawals,
-    list_held_keys,
-)
-from refbank.server.ledger.tail import Entry
-from refbank.server.ledger.unmatched_retractions import decode_unmatched_retractions
+from refbank.server.ledger.held_uploads import HeldEntry, list_held_keys, list_review_keys
+from refbank.server.ledger.snapshot import decode_removals, list_removal_keys
 from refbank.storage.metadata import Record
 
 _PREALLOCATED_LOG_BYTES = 2**27  # etcd allocates up to two log files at its start.
 _MAX_READ_ATTEMPT_COUNT = 4  # Each doubles the timeout for etcd's start.
-_REPEATED_KEYS = (
-    keys.HELD_UPLOADS,
-    keys.REJECTED_UPLOADS,
-    keys.DEFERRED_WITHDRAWALS,
-    keys.WITHDRAWN_APPROVALS,
-    keys.UNMATCHED_RETRACTIONS,
-)
 
 logger = logging.getLogger(__name__)
 
@@ -71,7 +61,7 @@ def _check_free_space(etcd_directory: Path) -> None:
 async def _repeat_rejections(
     archive: Archive, name: str, old_records: Mapping[str, Record]
 ) -> None:
-    """If such an upload has been approved since, the ledger prevails over its record."""
+    """Restore the review records, from which a station learns the batches of a rejected upload."""
     prefix = keys.format_rejected_key(name, "")
     current = await archive.coordinator.transact(reads=[prefix])
     for key, record in old_records.items():
@@ -88,47 +78,12 @@ async def _repeat_rejections(
             logger.warning("repeated the rejection of contribution_id=%s", review.contribution_id)
 
 
-def list_lost_removals(
-    name: str, old_records: Mapping[str, Record], records: Mapping[str, Record]
-) -> list[Entry]:
-    """Return the unmatched retractions and deferred withdrawals that only `old_records` has."""
-    prefix = keys.format_deferred_withdrawals_key(name, "")
-    entries: list[Entry] = [
-        item
-        for item in decode_unmatched_retractions(old_records, name)
-        if keys.format_unmatched_key(name, item.contribution_id) not in records
-    ]
-    for contribution_id in (k.removeprefix(prefix) for k in old_records if k.startswith(prefix)):
-        if keys.format_rejected_key(name, contribution_id) not in records:
-            recorded = decode_deferred_withdrawals(records, name, contribution_id)
-            row_indices = {index for item in recorded for index in item.row_indices}
-            old = decode_deferred_withdrawals(old_records, name, contribution_id)
-            entries += [item for item in old if not row_indices.issuperset(item.row_indices)]
-    return entries
-
-
-async def _copy_lost_removals(
-    archive: Archive, name: str, old_records: Mapping[str, Record]
-) -> None:
-    """As entry copies they are orphans, which the node repeats once it is admitted."""
-    prefix = keys.format_deferred_withdrawals_key(name, "")
-    reads = [prefix, keys.format_unmatched_key(name, ""), keys.format_rejected_key(name, "")]
-    records = (await archive.coordinator.transact(reads=reads)).records
-    entries = list_lost_removals(name, old_records, records)
+async def _copy_lost_removals(archive: Archive, name: str, removals: list[Removal]) -> None:
+    """As entry copies they are orphans, which the node adds to the set once it is admitted."""
+    records = (await archive.coordinator.transact(reads=list_removal_keys(name))).records
+    known_ids = {item.removal_id for item in decode_removals(records).get(name, ())}
+    entries = [convert_to_stored(item) for item in removals if item.removal_id not in known_ids]
     await asyncio.to_thread(archive.copies.write_entries, entries)
-
-
-async def _repeat_withdrawn_approvals(
-    archive: Archive, name: str, old_records: Mapping[str, Record]
-) -> None:
-    prefix = f"{keys.WITHDRAWN_APPROVALS}{name}/"
-    current = await archive.coordinator.transact(reads=[prefix])
-    for key, record in sorted(old_records.items(), key=lambda item: item[1].revision):
-        if key.startswith(prefix) and key not in current.records:
-            quota_key = keys.format_quota_key(name, key.split("/")[3])
-            await archive.coordinator.transact(
-                conditions={key: 0}, puts={key: record.value, quota_key: b"1"}
-            )
 
 
 async def _restore_credentials(coordinator: Coordinator, old_records: Mapping[str, Record]) -> None:
@@ -202,13 +157,14 @@ class LostDecisions:
         old_records = await self._read_old_records()
         if decode_epoch(old_records) >= epoch:
             old_records = {}
-        for name in {key.split("/")[2] for key in old_records if key.startswith(_REPEATED_KEYS)}:
-            if part_type_id := find_part_type_id(catalog, name, old_records):
+        for name, removals in decode_removals(old_records).items():
+            review_prefixes = tuple(list_review_keys(name, ""))
+            has_decisions = removals or any(key.startswith(review_prefixes) for key in old_records)
+            if has_decisions and (part_type_id := find_part_type_id(catalog, name, old_records)):
                 archive = await self._archives.open_directory(part_type_id)
                 await _repeat_rejections(archive, name, old_records)
-                await _copy_lost_removals(archive, name, old_records)
-                await _repeat_withdrawn_approvals(archive, name, old_records)
+                await _copy_lost_removals(archive, name, removals)
                 if name in self._archives.list_stored_names():
-                    await restore_holds(archive, old_records)
+                    await restore_holds(archive, old_records, removals)
         await _restore_credentials(self._coordinator, old_records)
         self._completed_epoch, self._failed_read_count = epoch, 0

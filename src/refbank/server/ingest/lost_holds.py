@@ -7,16 +7,16 @@ from collections.abc import Mapping
 
 import msgspec
 
-from refbank.errors import InvalidInputError
+from refbank.protocol.ledger import Removal, format_station_target
 from refbank.protocol.reviews import HeldContribution
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_head
-from refbank.server.ingest.orphaned_removals import defer_removals
+from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_removal_keys
 from refbank.storage.blobs import MissingBlobError
-from refbank.storage.metadata import Record, TransactionResult
+from refbank.storage.metadata import Record
 
 logger = logging.getLogger(__name__)
 
@@ -27,42 +27,37 @@ def _list_state_keys(review: HeldContribution) -> list[str]:
     return [
         *held_uploads.list_review_keys(name, contribution_id),
         keys.format_contribution_key(name, contribution_id),
-        keys.format_unmatched_key(name, contribution_id),
         keys.format_sequence_key(name, review.station_id, review.sequence),
     ]
 
 
-async def _is_superseded(
-    archive: Archive, snapshot: TransactionResult, review: HeldContribution
-) -> bool:
+def _is_superseded(archive: Archive, snapshot: LedgerSnapshot, review: HeldContribution) -> bool:
     """A station cancels the sequence of a lost upload before it changes that upload's rows."""
     reservation = snapshot.records.get(held_uploads.list_held_keys(review)[1])
     if reservation and reservation.value != review.contribution_id.encode():
         return True
     if not snapshot.records.keys().isdisjoint(_list_state_keys(review)):
         return True
-    await archive.catch_up(decode_head(snapshot.records, archive.name))
+    if any(item.kind != "withdrawal" for item in snapshot.find_removals([review.contribution_id])):
+        return True
     return bool(
-        await archive.fetcher.read_locally(
-            archive.store.history.find_duplicate, review.station_id, review.sequence, review.digest
-        )
+        archive.store.history.find_duplicate(review.station_id, review.sequence, review.digest)
     )
 
 
-async def _restore_hold(
-    archive: Archive, entry: HeldEntry, old_records: Mapping[str, Record]
-) -> None:
-    """Raises MissingBlobError, or InvalidInputError if its withdrawals cannot be recorded."""
-    name, review, coordinator = archive.name, entry.review, archive.coordinator
+async def _restore_hold(archive: Archive, entry: HeldEntry, removals: list[Removal]) -> None:
+    """Raises MissingBlobError."""
+    name, review, removal_set = archive.name, entry.review, RemovalSet(archive)
     held_key, reservation_key = held_uploads.list_held_keys(review)
     checked_keys = [keys.HEADS + name, reservation_key, *_list_state_keys(review)]
-    deferred_key = keys.format_deferred_withdrawals_key(name, review.contribution_id)
-    deferred = held_uploads.decode_deferred_withdrawals(old_records, name, review.contribution_id)
-    if keys.format_unmatched_key(name, review.contribution_id) in old_records:
-        return  # It is retracted.
+    # They come first, since an approval can follow the hold at once. This node has their copies.
+    targets = (review.contribution_id, format_station_target(review.station_id))
+    await removal_set.append_removals([item for item in removals if item.target in targets])
     while True:
-        snapshot = await coordinator.transact(reads=[*checked_keys, deferred_key])
-        if await _is_superseded(archive, snapshot, review):
+        snapshot = await removal_set.read_ledger(
+            [*checked_keys, *list_removal_keys(name, targets[0])]
+        )
+        if await archive.fetcher.read_locally(_is_superseded, archive, snapshot, review):
             return
         await archive.collector.protect_blobs([entry.blob], archive.version)
         vectors = await archive.fetcher.read_locally(
@@ -70,11 +65,8 @@ async def _restore_hold(
         )
         if vectors.shape[1] != archive.part_type.dimension:  # It was lost and created again.
             return
-        # The withdrawals come first, since an approval can follow the hold at once.
-        if not await defer_removals(coordinator, name, snapshot, deferred, requires_all=True):
-            continue
-        result = await coordinator.transact(
-            conditions={key: snapshot.get_revision(key) for key in checked_keys},
+        result = await archive.coordinator.transact(
+            conditions=snapshot.get_revisions(checked_keys),
             puts={
                 held_key: msgspec.json.encode(entry),
                 reservation_key: review.contribution_id.encode(),
@@ -86,14 +78,16 @@ async def _restore_hold(
             return
 
 
-async def restore_holds(archive: Archive, old_records: Mapping[str, Record]) -> None:
+async def restore_holds(
+    archive: Archive, old_records: Mapping[str, Record], removals: list[Removal]
+) -> None:
     """The group's other nodes fetch the blobs in their next repair, or for an approval."""
     if entries := held_uploads.decode_held_entries(old_records, archive.name):
         await archive.reconcile_copies()  # The history index may still list lost versions.
     for entry in entries:
         try:
-            await _restore_hold(archive, entry, old_records)
-        except (MissingBlobError, InvalidInputError) as error:
+            await _restore_hold(archive, entry, removals)
+        except MissingBlobError as error:
             logger.warning(
                 "cannot restore the held contribution_id=%s: %s",
                 entry.review.contribution_id,

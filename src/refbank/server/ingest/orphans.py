@@ -14,26 +14,23 @@ import msgspec
 from refbank.banks.contributions import read_contribution
 from refbank.banks.origins import read_origins
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, RefbankError
-from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
+from refbank.protocol.ledger import Contribution, Removal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.part_type_ids import get_part_type_name
-from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, MAX_WITHDRAWN_ROW_COUNT
+from refbank.protocol.removals import select_retractions, select_withdrawals, unite_removals
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.orphan_markers import may_need_upgrade
-from refbank.server.ingest.ingest import Ingest
-from refbank.server.ledger.held_uploads import decode_deferred_withdrawals
+from refbank.server.ingest.ingest import Ingest, list_upload_keys
+from refbank.server.ingest.orphaned_removals import select_removals
+from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger.ingest_decision import Upload
-from refbank.server.ledger.tail import Entry, format_entry_keys, get_contribution_id
-from refbank.server.ledger.unmatched_retractions import find_unmatched_retraction
-from refbank.server.ledger.withdrawn_approvals import create_late_withdrawals
+from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
-from refbank.storage.metadata import TransactionResult
 
 ORPHANS_PATH = "/internal/orphans"
 ORPHAN_BLOB_PATH = ORPHANS_PATH + "/{part_type_id}/blobs/{digest}"
@@ -49,8 +46,7 @@ class OrphanEntries:
     part_type: str
     contribution_id: str
     contribution: Contribution | None = None
-    retraction: Retraction | None = None
-    withdrawals: dict[str, Withdrawal] = field(default_factory=dict)  # by withdrawal ID
+    removals: list[Removal] = field(default_factory=list)
     node_ids: set[str] = field(default_factory=set)
 
     def create_message(self) -> Orphan:
@@ -58,14 +54,14 @@ class OrphanEntries:
             part_type=self.part_type,
             contribution_id=self.contribution_id,
             receipt=self.contribution.receipt if self.contribution else None,
-            retraction=self.retraction,
-            withdrawals=tuple(self.withdrawals.values()),
+            retraction=next(iter(select_retractions(self.removals)), None),
+            withdrawals=select_withdrawals(self.removals),
             node_ids=tuple(sorted(self.node_ids)),
         )
 
 
 def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> list[OrphanEntries]:
-    """Pair each contribution with its retraction; order them by time of acknowledgement."""
+    """Pair each contribution with its removals; order them by time of acknowledgement."""
     combined: dict[tuple[str, str], OrphanEntries] = {}
     for node_id, by_part_type in by_node.items():
         for name, entries in by_part_type.items():
@@ -75,10 +71,8 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
                 item.node_ids.add(node_id)
                 if isinstance(entry, Contribution):
                     item.contribution = item.contribution or entry
-                elif isinstance(entry, Withdrawal):
-                    item.withdrawals.setdefault(entry.withdrawal_id, entry)
                 else:
-                    item.retraction = item.retraction or entry
+                    item.removals = unite_removals([*item.removals, entry])
     return sorted(
         combined.values(),
         key=lambda x: (
@@ -88,7 +82,7 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
     )
 
 
-async def read_upload(archive: Archive, contribution: Contribution) -> Upload:
+async def _read_upload(archive: Archive, contribution: Contribution) -> Upload:
     receipt, blobs = contribution.receipt, archive.store.blobs
     return Upload(
         part_type=archive.name,
@@ -101,39 +95,20 @@ async def read_upload(archive: Archive, contribution: Contribution) -> Upload:
     )
 
 
-def select_withdrawals(
-    withdrawals: list[Withdrawal], *, is_with_contribution: bool
-) -> list[Withdrawal]:
-    """Return the first of `withdrawals` that fit one metadata transaction.
-
-    No version may have a contribution with its withdrawn rows. So if they do not all fit beside
-    it, return their merged rows as withdrawals that each fit one transaction.
-    """
-    row_counts = itertools.accumulate(len(item.row_indices) for item in withdrawals)
-    count = max(sum(row_count <= MAX_WITHDRAWN_ROW_COUNT for row_count in row_counts), 1)
-    batch = withdrawals[: min(count, MAX_WITHDRAWN_CONTRIBUTION_COUNT)]
-    if batch == withdrawals or not is_with_contribution:
-        return batch
-    indices = sorted({index for item in withdrawals for index in item.row_indices})
-    size = MAX_WITHDRAWN_ROW_COUNT
-    return [
-        msgspec.structs.replace(batch[0], row_indices=tuple(indices[i : i + size]), approval=None)
-        for i in range(0, len(indices), size)
-    ]
-
-
-async def _stage_withdrawal(
-    archive: Archive, snapshot: TransactionResult, withdrawal: Withdrawal
-) -> bool:
-    """Make `withdrawal` join the tail with its contribution. False if `snapshot` is outdated."""
-    name, contribution_id = archive.name, withdrawal.contribution_id
-    key = keys.format_staged_prefix(name, contribution_id) + withdrawal.withdrawal_id
-    checked_keys = [keys.HEADS + name, keys.format_contribution_key(name, contribution_id)]
-    result = await archive.coordinator.transact(
-        conditions={k: snapshot.get_revision(k) for k in checked_keys},
-        puts={key: msgspec.json.encode(withdrawal)},
-    )
-    return result.succeeded
+async def _append_contribution(archive: Archive, ingest: Ingest, orphan: Contribution) -> None:
+    upload = await _read_upload(archive, orphan)
+    entry, key = msgspec.structs.replace(orphan, was_orphan=True), upload.contribution_id
+    while True:
+        snapshot = await ingest.read_ledger(list_upload_keys(upload))
+        if await archive.fetcher.read_locally(snapshot.count_rows, [key]):
+            return
+        removals = await archive.fetcher.read_locally(snapshot.find_removals, [key])
+        is_rejected = any(item.kind == "rejection" for item in removals)
+        if is_rejected or keys.format_rejected_key(archive.name, key) in snapshot.records:
+            raise ConflictError("was rejected in a review; discard it")
+        if await ingest.append_contribution(snapshot, upload, entry):
+            logger.info("restored an orphan", extra={"fields": orphan.receipt})
+            return
 
 
 class Orphans:
@@ -182,12 +157,12 @@ class Orphans:
         self,
         name: str,
         contribution_ids: Collection[str],
-        record_removals: Callable[[str, Sequence[Entry]], Awaitable[None]],
+        record_removals: Callable[[str, Sequence[Removal]], Awaitable[None]],
     ) -> None:
         """Delete the copies. Garbage collection deletes their blobs after the next version."""
         orphans = (await self.find_own_orphans()).get(name, [])
         if entries := [e for e in orphans if get_contribution_id(e) in contribution_ids]:
-            if removals := [e for e in entries if not isinstance(e, Contribution)]:
+            if removals := select_removals(entries):
                 await record_removals(get_part_type_name(name), removals)
             for archive in self._archives.list_opened():
                 if archive.name == name and (own := set(archive.orphans).intersection(entries)):
@@ -213,7 +188,7 @@ class Orphans:
     # The cluster
 
     async def _gather_orphans(self) -> list[OrphanEntries]:
-        """Ask every live storage node whose disk works, and whose release can read the ledger."""
+        """Ask every live storage node whose disk works."""
 
         async def request_orphans(member: Member) -> EntriesByPartType:
             body = await self._peers.call_peer(member, "GET", ORPHANS_PATH)
@@ -223,10 +198,7 @@ class Orphans:
         members = [
             member
             for member in self._catalog.list_members()
-            if member.group
-            and (state := self._peers.get_state(member))
-            and state.can_write
-            and not may_need_upgrade(state)
+            if member.group and (state := self._peers.get_state(member)) and state.can_write
         ]
         replies = await asyncio.gather(*map(request_orphans, members))
         return combine_entries({m.node_id: r for m, r in zip(members, replies, strict=True)})
@@ -256,9 +228,11 @@ class Orphans:
         orphans, failures = await self._select_orphans(archive.name, request), {}
         for item in orphans:
             try:
-                await self._fetch_contribution(archive, item)
-                while not await self._append_entries(archive, ingest, item):
-                    pass
+                # They come first, so that no version has the contribution without them.
+                await RemovalSet(archive).add_removals(item.removals)
+                if item.contribution is not None:
+                    await self._fetch_contribution(archive, item, item.contribution)
+                    await _append_contribution(archive, ingest, item.contribution)
             except (ConflictError, InvalidInputError) as error:
                 failures[item.contribution_id] = f"contribution_id={item.contribution_id!r} {error}"
         # Another directory's history never lists the entries.
@@ -292,9 +266,9 @@ class Orphans:
         if errors and digest not in blobs:
             raise errors[0]
 
-    async def _fetch_contribution(self, archive: Archive, item: OrphanEntries) -> None:
-        if (contribution := item.contribution) is None:
-            return
+    async def _fetch_contribution(
+        self, archive: Archive, item: OrphanEntries, contribution: Contribution
+    ) -> None:
         try:
             await archive.fetcher.fetch_blobs([contribution.blob], min(item.node_ids))
         except MissingBlobError:  # It is under another part type ID, or a transfer has failed.
@@ -316,75 +290,3 @@ class Orphans:
         await self._backlog.admit_upload(
             archive, station_id, item.contribution_id, vectors, is_screened=False
         )
-
-    async def _append_entries(self, archive: Archive, ingest: Ingest, item: OrphanEntries) -> bool:
-        """Append a contribution and its retraction together, so that no version has only the
-        contribution. Return False if entries remain, or if the ledger has changed meanwhile."""
-        name, contribution_id = archive.name, item.contribution_id
-        entry_key = keys.format_contribution_key(name, contribution_id)
-        retraction_key = keys.format_retraction_key(name, contribution_id)
-        sequence_keys = format_entry_keys(name, item.contribution)[1:] if item.contribution else []
-        unmatched_key = keys.format_unmatched_key(name, contribution_id)
-        tail_keys = [
-            entry_key,
-            retraction_key,
-            keys.format_withdrawal_prefix(name, contribution_id),
-        ]
-        deferred_key = keys.format_deferred_withdrawals_key(name, contribution_id)
-        rejected_key = keys.format_rejected_key(name, contribution_id)
-        checked_keys = [unmatched_key, deferred_key, rejected_key]
-        if item.contribution is not None:
-            checked_keys.append(keys.format_quota_key(name, item.contribution.receipt.station_id))
-        snapshot = await ingest.read_ledger([*tail_keys, *checked_keys, *sequence_keys])
-        record = await ingest.find_record(snapshot, contribution_id)
-        entries: list[Entry] = []
-        reset_keys: list[str] = []
-        if record is None:
-            if item.contribution is None:
-                raise ConflictError("is a retraction of a contribution that the ledger lacks")
-            if rejected_key in snapshot.records:
-                raise ConflictError("was rejected in a review; discard it")
-            entries.append(msgspec.structs.replace(item.contribution, was_orphan=True))
-            reset_keys = await archive.replicate_blobs(
-                [item.contribution.blob], archive.version, wait_for_all=False
-            )
-        is_retracted = record is not None and record.retraction is not None
-        unmatched = find_unmatched_retraction(snapshot.records, name, contribution_id)
-        if (retraction := item.retraction or unmatched) is not None and not is_retracted:
-            entries.insert(0, retraction)
-        recorded_ids = {other.withdrawal_id for other in record.withdrawals} if record else ()
-        withdrawals = [w for key, w in item.withdrawals.items() if key not in recorded_ids]
-        if record is None and item.contribution is not None:
-            deferred = decode_deferred_withdrawals(snapshot.records, name, contribution_id)
-            withdrawals += [w for w in deferred if w.withdrawal_id not in item.withdrawals]
-            upload = await read_upload(archive, item.contribution)
-            withdrawals += await create_late_withdrawals(
-                archive.coordinator, snapshot, upload, withdrawals
-            )
-        batch = select_withdrawals(withdrawals, is_with_contribution=record is None)
-        if sum(len(withdrawal.row_indices) for withdrawal in batch) > MAX_WITHDRAWN_ROW_COUNT:
-            for withdrawal in batch[1:]:
-                if not await _stage_withdrawal(archive, snapshot, withdrawal):
-                    return False
-            batch = batch[:1]
-        entries[:0] = batch
-        if not entries:
-            return True
-        # The station may since have used the sequence for other vectors, which keep its key.
-        puts = {
-            key: msgspec.json.encode(entry)
-            for entry in entries
-            for key in format_entry_keys(name, entry)
-            if key not in snapshot.records
-        }
-        deletes = [deferred_key] * (record is None)
-        if not await ingest.append_to_tail(snapshot, puts, [*reset_keys, *checked_keys], deletes):
-            return False
-        await archive.replicate_entries(entries)
-        fields = {
-            "part_type": name,
-            "contribution_id": contribution_id,
-            "entry_count": len(entries),
-        }
-        logger.info("restored an orphan", extra={"fields": fields})
-        return batch == withdrawals

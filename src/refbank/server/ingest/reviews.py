@@ -19,12 +19,12 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import Upload, create_review_error
-from refbank.server.ledger.tail import Tail
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 from refbank.storage.blobs import MissingBlobError
-from refbank.storage.metadata import TransactionResult
 
 logger = logging.getLogger(__name__)
 
@@ -43,33 +43,32 @@ class Reviews:
         self._name = archive.name
 
     async def list_held_contributions(self) -> list[HeldContribution]:
-        """Also end the review of each upload that the ledger has.
+        """Also end the review of each upload that the ledger has, or that is rejected.
 
         A recovery from an old store leaves such a record.
         """
-        prefixes = [keys.format_held_prefix(self._name), keys.format_entry_prefix(self._name)]
-        snapshot, history = await self._ingest.read_ledger(prefixes), self._archive.store.history
-        entries = held_uploads.decode_held_entries(snapshot.records, self._name)
-        acknowledged_ids = await self._archive.fetcher.read_locally(
-            lambda: {
-                identifier
-                for identifier in (entry.review.contribution_id for entry in entries)
-                if keys.format_contribution_key(self._name, identifier) in snapshot.records
-                or history.get_contribution(identifier) is not None
-            }
-        )
-        for entry in entries:
-            if entry.review.contribution_id in acknowledged_ids:
+        name, read_locally = self._name, self._archive.fetcher.read_locally
+        reads = [keys.format_held_prefix(name), *list_ledger_keys(name)]
+        snapshot, reviews = await self._ingest.read_ledger(reads), []
+        entries = held_uploads.decode_held_entries(snapshot.records, name)
+        ids = [entry.review.contribution_id for entry in entries]
+        acknowledged_ids = await read_locally(snapshot.count_rows, ids)
+        removals = await read_locally(snapshot.find_removals, ids)
+        rejections = {item.target: item for item in removals if item.kind == "rejection"}
+        for key, entry in zip(ids, entries, strict=True):
+            if key in acknowledged_ids:
                 await self._forget_upload(snapshot, entry)
-        return await self._add_recent_uploads(
-            [e.review for e in entries if e.review.contribution_id not in acknowledged_ids]
-        )
+            elif key in rejections:
+                await RemovalSet(self._archive).reject_held_upload(snapshot, entry, rejections[key])
+            else:
+                reviews.append(entry.review)
+        return await self._add_recent_uploads(reviews)
 
     async def _add_recent_uploads(self, reviews: list[HeldContribution]) -> list[HeldContribution]:
         if not reviews:
             return []
-        snapshot = await self._ingest.read_ledger([keys.format_entry_prefix(self._name)])
-        tail = Tail.decode(snapshot.records, self._name)
+        snapshot = await self._ingest.read_ledger(list_ledger_keys(self._name))
+        tail = await self._archive.fetcher.read_locally(snapshot.resolve_tail)
         records = await self._archive.fetcher.read_locally(
             self._archive.store.history.list_recent_contributions,
             {review.station_id for review in reviews},
@@ -86,25 +85,16 @@ class Reviews:
         return [_add_recent_ids(item, receipts_by_station[item.station_id]) for item in reviews]
 
     async def list_pending_contributions(self) -> list[ContributionRecord]:
-        result = await self._coordinator.transact(reads=[keys.format_entry_prefix(self._name)])
-        tail = Tail.decode(result.records, self._name)
-        retractions = {item.contribution_id: item for item in tail.retractions}
-        return [
-            ContributionRecord(
-                receipt=entry.receipt,
-                residual_radius=entry.residual_radius,
-            ).add_pending(
-                retractions.get(entry.receipt.contribution_id),
-                tail.list_withdrawals(entry.receipt.contribution_id),
-            )
-            for entry in tail.contributions
-        ]
+        snapshot = await self._ingest.read_ledger(list_ledger_keys(self._name))
+        return await self._archive.fetcher.read_locally(
+            lambda: list(map(snapshot.create_record, snapshot.tail.contributions))
+        )
 
-    async def _forget_upload(self, snapshot: TransactionResult, held: HeldEntry) -> bool:
+    async def _forget_upload(self, snapshot: LedgerSnapshot, held: HeldEntry) -> bool:
         """Make the upload unknown again, if it is still held as in `snapshot`."""
         held_keys = held_uploads.list_held_keys(held.review)
         result = await self._coordinator.transact(
-            conditions={held_keys[0]: snapshot.get_revision(held_keys[0])}, deletes=held_keys
+            conditions=snapshot.get_revisions(held_keys[:1]), deletes=held_keys
         )
         if result.succeeded:
             await self._ingest.held_writer.delete_held_blob(held)
@@ -112,7 +102,7 @@ class Reviews:
 
     async def _read_decision(
         self, contribution_id: str
-    ) -> tuple[Receipt | HeldEntry, TransactionResult]:
+    ) -> tuple[Receipt | HeldEntry, LedgerSnapshot]:
         record, held, snapshot = await self._ingest.read_state(contribution_id)
         if record is None:
             assert held is not None
@@ -181,8 +171,7 @@ class Reviews:
         self, contribution_id: str, rejection: Rejection
     ) -> HeldContribution:
         """Record `rejection` and free the vectors. An earlier rejection stands."""
-        held_key, rejected_key = held_uploads.list_review_keys(self._name, contribution_id)
-        entry_key = keys.format_contribution_key(self._name, contribution_id)
+        removal_set = RemovalSet(self._archive)
         while True:
             state, snapshot = await self._read_decision(contribution_id)
             if isinstance(state, Receipt):
@@ -190,22 +179,16 @@ class Reviews:
                     f"contribution_id={contribution_id} of part_type={self._name!r} is "
                     "acknowledged, so it cannot be rejected; retract it instead"
                 )
+            removal = held_uploads.create_rejection(
+                contribution_id, state.review.rejection or rejection
+            )
             if state.review.rejection is None:
-                review = msgspec.structs.replace(state.review, rejection=rejection)
-                state = msgspec.structs.replace(state, review=review)
                 trigger_failpoint("review-before-rejection")
-                checked_keys = (held_key, entry_key, keys.HEADS + self._name)
-                result = await self._coordinator.transact(
-                    conditions={key: snapshot.get_revision(key) for key in checked_keys},
-                    puts={rejected_key: msgspec.json.encode(state)},
-                    deletes=[
-                        held_key,
-                        keys.format_deferred_withdrawals_key(self._name, contribution_id),
-                    ],
-                )
-                if not result.succeeded:
+                if not await removal_set.reject_held_upload(snapshot, state, removal):
                     continue
                 trigger_failpoint("review-after-rejection")
-                logger.info("rejected a contribution", extra={"fields": review})
+                state = state.reject(removal)
+                logger.info("rejected a contribution", extra={"fields": state.review})
+            await removal_set.add_removals([removal])  # It also makes the entry copies.
             await self._ingest.held_writer.delete_held_blob(state)
             return (await self._add_recent_uploads([state.review]))[0]

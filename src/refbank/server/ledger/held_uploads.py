@@ -10,13 +10,15 @@ from collections.abc import Mapping
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from refbank.banks.origins import encode_trailer, split_trailer
 from refbank.banks.segments import decode_segment, encode_segment
-from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.ledger import Removal
 from refbank.protocol.origins import Origins
-from refbank.protocol.reviews import HeldContribution
+from refbank.protocol.reviews import HeldContribution, Rejection
 from refbank.server.cluster import keys
+from refbank.server.ledger.tail import list_values
 from refbank.storage.blobs import BlobStore
 from refbank.storage.metadata import Record
 from refbank.vectors import Vectors
@@ -29,6 +31,25 @@ class HeldEntry(msgspec.Struct, frozen=True, kw_only=True):
 
     review: HeldContribution
     blob: str
+
+    def reject(self, removal: Removal) -> HeldEntry:
+        """Return the entry with the rejection `removal`, unless it already has one."""
+        rejection = self.review.rejection or Rejection(
+            rejected_by=removal.author,
+            reason=removal.reason or None,
+            rejected_at=removal.created_at,
+        )
+        return HeldEntry(review=replace(self.review, rejection=rejection), blob=self.blob)
+
+
+def create_rejection(contribution_id: str, rejection: Rejection) -> Removal:
+    return Removal(
+        kind="rejection",
+        contribution_id=contribution_id,
+        author=rejection.rejected_by,
+        reason=rejection.reason or "",
+        created_at=rejection.rejected_at,
+    )
 
 
 def list_review_keys(part_type: str, contribution_id: str) -> list[str]:
@@ -58,17 +79,15 @@ def find_review_entry(
 
 def decode_held_entries(records: Mapping[str, Record], part_type: str) -> list[HeldEntry]:
     """Return the part type's held uploads, oldest first."""
-    prefix = keys.format_held_prefix(part_type)
-    ordered = sorted((r.revision, r.value) for key, r in records.items() if key.startswith(prefix))
-    return [msgspec.json.decode(value, type=HeldEntry) for _, value in ordered]
+    values = list_values(records, keys.format_held_prefix(part_type))
+    return [msgspec.json.decode(value, type=HeldEntry) for value in values]
 
 
-def decode_deferred_withdrawals(
-    records: Mapping[str, Record], part_type: str, contribution_id: str
-) -> list[Withdrawal]:
-    """Return the withdrawals that were recorded while the upload was held."""
-    record = records.get(keys.format_deferred_withdrawals_key(part_type, contribution_id))
-    return msgspec.json.decode(record.value, type=list[Withdrawal]) if record else []
+def decode_rejections(records: Mapping[str, Record], part_type: str) -> list[Removal]:
+    """Return those of the rejected keys. Below feature level 3, nothing else records them."""
+    values = list_values(records, keys.format_rejected_key(part_type, ""))
+    reviews = (msgspec.json.decode(value, type=HeldEntry).review for value in values)
+    return [create_rejection(r.contribution_id, r.rejection) for r in reviews if r.rejection]
 
 
 def list_held_blobs(records: Mapping[str, Record], part_type: str) -> list[str]:

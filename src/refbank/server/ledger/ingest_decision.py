@@ -21,9 +21,10 @@ from refbank.errors import (
     ReviewError,
     ReviewQuotaError,
 )
-from refbank.protocol.ledger import Receipt, compute_contribution_id
+from refbank.protocol.ledger import Receipt, Removal, compute_contribution_id
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.origins import Origins
+from refbank.protocol.removals import UploadRows
 from refbank.protocol.reviews import HeldContribution
 
 # A station's quota holds four days of hourly syncs, or one upload of the largest size.
@@ -56,6 +57,12 @@ class Upload:
     def contribution_id(self) -> str:
         return compute_contribution_id(self.part_type, self.station_id, self.digest)
 
+    @property
+    def rows(self) -> UploadRows:
+        return UploadRows(
+            self.contribution_id, self.row_count, self.part_type, self.station_id, self.origins
+        )
+
 
 @dataclass(frozen=True, kw_only=True)
 class KnownUploads:
@@ -65,6 +72,7 @@ class KnownUploads:
     review: HeldContribution | None = None  # held or rejected, with its contribution ID
     reserving_id: str | None = None  # the held or rejected upload that reserves its sequence
     oldest_held_id: str | None = None  # of the station's uploads that await a review
+    rejection: Removal | None = None  # of it or of its original, whose review may be lost
 
 
 @dataclass(frozen=True)
@@ -89,6 +97,15 @@ def create_review_error(review: HeldContribution) -> ReviewError:
         "administrator approves it with `refbank review approve`"
     )
     return HeldForReviewError(message, review.contribution_id, review.reason)
+
+
+def create_rejection_error(part_type: str, contribution_id: str, rejection: Removal) -> ReviewError:
+    reason = rejection.reason or "no reason was given"
+    message = (
+        f"contribution_id={contribution_id} of part_type={part_type!r} was rejected by "
+        f"{rejection.author}: {reason}"
+    )
+    return ContributionRejectedError(message, contribution_id, reason)
 
 
 def get_hold_reason(known: KnownUploads, screening: Screening) -> str | None:
@@ -119,6 +136,8 @@ def decide_upload(
         )
     if originals:
         return originals[0]
+    if known.rejection is not None and not (known.review and known.review.rejection):
+        raise create_rejection_error(upload.part_type, upload.contribution_id, known.rejection)
     if known.review is not None and (known.review.rejection is not None or not upload.is_exempt):
         raise create_review_error(known.review)
     if upload.is_exempt:

@@ -2,26 +2,35 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+import math
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import TypeVar
 
 import msgspec
 
-from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
+from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawal
+from refbank.protocol.removals import StoredRemoval
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
-Entry = Contribution | Retraction | Withdrawal
+T = TypeVar("T")
+Entry = Contribution | StoredRemoval
 ENTRY_DECODER: msgspec.json.Decoder[Entry] = msgspec.json.Decoder(Entry)
 
 
 def get_contribution_id(entry: Entry) -> str:
+    """The withdrawal of a batch names no contribution, so its own ID stands in."""
+    if isinstance(entry, Removal):
+        return entry.contribution_id or entry.removal_id
     return (entry.receipt if isinstance(entry, Contribution) else entry).contribution_id
 
 
 def get_entry_time(entry: Entry) -> float:
     if isinstance(entry, Contribution):
         return entry.resent_at or entry.receipt.acknowledged_at
+    if isinstance(entry, Removal):
+        return entry.created_at
     return entry.retracted_at if isinstance(entry, Retraction) else entry.withdrawn_at
 
 
@@ -32,11 +41,23 @@ def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
     if isinstance(entry, Withdrawal):
         prefix = keys.format_withdrawal_prefix(part_type, entry.contribution_id)
         return [prefix + entry.withdrawal_id]
+    if isinstance(entry, Removal):
+        return [keys.format_removal_prefix(part_type) + entry.removal_id]
     receipt = entry.receipt
     return [
         keys.format_contribution_key(part_type, receipt.contribution_id),
         keys.format_sequence_key(part_type, receipt.station_id, receipt.sequence),
     ]
+
+
+def encode_entries(part_type: str, *entries: Entry) -> dict[str, bytes]:
+    return {k: msgspec.json.encode(e) for e in entries for k in format_entry_keys(part_type, e)}
+
+
+def list_values(records: Mapping[str, Record], prefix: str) -> list[bytes]:
+    """Return the values of the keys with `prefix`, in the order in which they were written."""
+    pairs = sorted((r.revision, r.value) for key, r in records.items() if key.startswith(prefix))
+    return [value for _, value in pairs]
 
 
 def decode_priorities(records: Mapping[str, Record], part_type: str) -> dict[str, int]:
@@ -45,29 +66,44 @@ def decode_priorities(records: Mapping[str, Record], part_type: str) -> dict[str
     return {k.removeprefix(prefix): r.revision for k, r in records.items() if k.startswith(prefix)}
 
 
+def _exclude_items(items: tuple[T, ...], excluded: tuple[T, ...]) -> tuple[T, ...]:
+    excluded_set = set(excluded)
+    return tuple(item for item in items if item not in excluded_set)
+
+
 @dataclass(frozen=True)
 class Tail:
-    """Entries in order of acknowledgement. A tail only grows until the next commit."""
+    """Entries in order of acknowledgement. A tail only grows until the next commit.
+
+    In a decoded tail, a removal may name a contribution that the ledger lacks.
+    `LedgerSnapshot.resolve_tail` returns one in which `retractions` and `withdrawals` are exactly
+    what the next version applies, and `removals` what it only lists.
+    """
 
     contributions: tuple[Contribution, ...] = ()
     retractions: tuple[Retraction, ...] = ()
     withdrawals: tuple[Withdrawal, ...] = ()
+    removals: tuple[Removal, ...] = ()
+    # Since when a removal has needed a version. A repeated one is older than that.
+    removals_due_at: float = field(default=-math.inf, compare=False)
 
     @classmethod
     def decode(cls, records: Mapping[str, Record], part_type: str) -> Tail:
-        prefix = keys.format_entry_prefix(part_type)
-        values = [(r.revision, r.value) for key, r in records.items() if key.startswith(prefix)]
-        staged_prefix = keys.format_staged_prefix(part_type)
-        for key, record in records.items():
-            if key.startswith(staged_prefix):
-                contribution_key = keys.format_contribution_key(part_type, key.split("/")[-2])
-                if contribution := records.get(contribution_key):
-                    values.append((contribution.revision, record.value))
-        entries = [ENTRY_DECODER.decode(value) for _, value in sorted(values)]
+        values = list_values(records, keys.format_entry_prefix(part_type))
+        # Release 0.5.0 writes neither key, and all of its removals need a version.
+        due_at = math.inf if keys.format_removal_revision_key(part_type) in records else -math.inf
+        if record := records.get(keys.format_removal_time_key(part_type)):
+            due_at = float(record.value)
+        return cls.create(list(map(ENTRY_DECODER.decode, values)), due_at)
+
+    @classmethod
+    def create(cls, entries: Sequence[Entry], removals_due_at: float = -math.inf) -> Tail:
         return cls(
             tuple(entry for entry in entries if isinstance(entry, Contribution)),
             tuple(entry for entry in entries if isinstance(entry, Retraction)),
             tuple(entry for entry in entries if isinstance(entry, Withdrawal)),
+            tuple(entry for entry in entries if isinstance(entry, Removal)),
+            removals_due_at,
         )
 
     @property
@@ -76,18 +112,16 @@ class Tail:
 
     @property
     def oldest_entry_at(self) -> float | None:
-        oldest: list[Entry] = [
-            *self.contributions[:1],
-            *self.retractions[:1],
-            *self.withdrawals[:1],
-        ]
-        return min(map(get_entry_time, oldest), default=None)
+        """Only entries that need a version count."""
+        times = [max(get_entry_time(item), self.removals_due_at) for item in self.list_removals()]
+        times += map(get_entry_time, self.contributions[:1])
+        return min(filter(math.isfinite, times), default=None)
+
+    def list_removals(self) -> list[StoredRemoval]:
+        return [*self.retractions, *self.withdrawals, *self.removals]
 
     def list_entries(self) -> list[Entry]:
-        return [*self.contributions, *self.retractions, *self.withdrawals]
-
-    def list_withdrawals(self, contribution_id: str) -> list[Withdrawal]:
-        return [item for item in self.withdrawals if item.contribution_id == contribution_id]
+        return [*self.contributions, *self.list_removals()]
 
     @property
     def retracted_ids(self) -> set[str]:
@@ -99,6 +133,7 @@ class Tail:
     def subtract(self, earlier: Tail) -> Tail:
         return Tail(
             self.contributions[len(earlier.contributions) :],
-            self.retractions[len(earlier.retractions) :],
-            self.withdrawals[len(earlier.withdrawals) :],
+            _exclude_items(self.retractions, earlier.retractions),
+            _exclude_items(self.withdrawals, earlier.withdrawals),
+            _exclude_items(self.removals, earlier.removals),
         )

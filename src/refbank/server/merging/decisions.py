@@ -14,6 +14,7 @@ import msgspec
 from refbank.quorum import is_majority
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head
+from refbank.server.ledger.side_tables import uses_side_tables
 from refbank.storage.metadata import Record, TransactionResult
 
 LEASE_SECONDS = 7.0
@@ -224,18 +225,21 @@ def create_commit_transaction(
 ) -> Transaction:
     """Swap the head and delete the tail, unless anything has changed since the read `snapshot`.
 
-    The draft lists the tail of `snapshot`, and each append rewrites the pending key. `reset_keys`
-    are those of the majority that stored the draft. If the draft defers retractions, all of the
-    tail's retractions stay, since a transaction cannot name thousands; the next merge skips those
-    applied. If it defers withdrawals, those stay too.
+    The draft lists the tail of `snapshot`, and each append rewrites the pending key or the removal
+    revision. `reset_keys` are those of the majority that stored the draft. If the draft defers
+    retractions, all of the tail's retractions stay, since a transaction cannot name thousands; the
+    next merge skips those applied. If it defers withdrawals, those stay too.
     The commit ends every other merge of the version, and unlocks the tail.
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
-    checked_keys = [head_key, pending_key, *reset_keys]
+    checked_keys = [head_key, pending_key, keys.format_removal_revision_key(part_type), *reset_keys]
     if not snapshot.get_revision(head_key):  # The part type's record has the version's number.
         checked_keys.append(keys.PART_TYPES + part_type)
     revisions = {key: snapshot.get_revision(key) for key in checked_keys}
     tail_keys = [keys.format_tail_prefix(part_type), pending_key]
+    if not uses_side_tables(snapshot.records):  # The draft lists their records.
+        tail_keys.append(keys.format_deferred_withdrawals_key(part_type, ""))
+        tail_keys.append(keys.format_withdrawn_approvals_prefix(part_type))
     keeps_withdrawals = head.has_deferred_withdrawals or head.has_interrupted_removals
     if head.deferred_retraction_count or keeps_withdrawals:
         tail_keys = keys.list_prefixes_except_retractions(part_type)

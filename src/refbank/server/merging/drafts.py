@@ -123,6 +123,7 @@ class DraftBuilder:
                 time.time(),
                 services.thread_count,
                 withdrawals=new.withdrawals,
+                removals=new.removals,
                 recompute=recompute,
                 compaction=self.compaction,
                 may_compact=may_compact,

@@ -18,6 +18,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_part_type
 from refbank.server.ingest.rollbacks import refuse_after_rollback
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 from refbank.server.ledger.tail import Tail, decode_priorities
 from refbank.server.merging import decisions
 from refbank.server.merging.backlog_view import POLL_SECONDS, BacklogView
@@ -60,8 +61,7 @@ class Publication:
             keys.FIRST_VERSION,
             keys.ROLLBACKS + self._name,
             keys.DISK_RESETS,
-            keys.format_entry_prefix(self._name),
-            keys.format_staged_prefix(self._name),
+            *list_ledger_keys(self._name),
             keys.format_priority_key(self._name, ""),
             keys.format_radius_key(self._name, ""),
             self.lease.merger_key,
@@ -147,7 +147,9 @@ class Publication:
     async def _run_round(self, snapshot: TransactionResult) -> Manifest | None:
         """Return a draft that lists the tail, or None if the merge is outdated or too slow."""
         builder, records, progress = self._builder, snapshot.records, self._progress
-        tail = Tail.decode(records, self._name)
+        tail = await self._archive.fetcher.read_locally(
+            lambda: LedgerSnapshot(self._archive.store, self._name, snapshot).resolve_tail()
+        )
         new, retracted_ids = tail.subtract(builder.merged), set[str]()
         # The commit is conditional on `snapshot`, whereas the catalog may lack a new capacity.
         self._resize.start_round(decode_part_type(records, self._name) or builder.part_type, new)
@@ -232,9 +234,9 @@ class Publication:
         return reset_keys
 
     def _find_retracted_version(self) -> int:
-        """Return the newest version that applies a retraction, the draft included."""
+        """Return the newest version that records a removal, the draft included."""
         head, merged = self._builder.head, self._builder.merged
-        if merged.retractions or merged.withdrawals:
+        if merged.list_removals():
             return self._builder.version
         if head is not None and head.retracted_version is not None:
             return head.retracted_version

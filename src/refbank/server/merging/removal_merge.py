@@ -249,4 +249,6 @@ class RemovalMerge:
             self.priorities,
             self._split_retraction,
         )
-        return Tail(new.contributions, tuple(retractions), new.withdrawals + budget.parts)
+        return replace(
+            new, retractions=tuple(retractions), withdrawals=new.withdrawals + budget.parts
+        )

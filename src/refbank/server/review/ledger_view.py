@@ -14,6 +14,7 @@ from refbank.protocol.ledger import LedgerEntry
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 from refbank.server.ledger.tail import Tail
 from refbank.vectors import VectorIds, Vectors
 
@@ -31,12 +32,14 @@ def _find_vector_ids(first_ids: VectorIds, sizes: VectorIds, positions: VectorId
 
 
 async def read_tail(archive: Archive, prefixes: Sequence[str] = ()) -> Tail:
-    """Read the tail, or only its `prefixes`, and bring the history up to that instant's head."""
+    """Resolve the tail, or only its `prefixes`, and bring the history up to that instant's head."""
     name = archive.name
-    reads = [keys.HEADS + name, *(prefixes or [keys.format_entry_prefix(name)])]
+    reads = [keys.HEADS + name, *(prefixes or list_ledger_keys(name))]
     result = await archive.coordinator.transact(reads=reads)
     await archive.catch_up(decode_head(result.records, name))
-    return Tail.decode(result.records, name)
+    return await archive.fetcher.read_locally(
+        lambda: LedgerSnapshot(archive.store, name, result).resolve_tail()
+    )
 
 
 class LedgerView:

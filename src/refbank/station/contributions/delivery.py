@@ -6,7 +6,6 @@ arrive. Its rows are therefore changed only after its sequence has been cancelle
 
 from __future__ import annotations
 
-import contextlib
 import logging
 
 from refbank.errors import (
@@ -83,15 +82,12 @@ class Delivery:
 
     def _read_reviews(self, lost_digest: str | None = None) -> StationReviews:
         bank = self._bank
-        try:
-            return bank.client.list_station_reviews(
-                bank.part_type,
-                self._station_id,
-                lost_digest=lost_digest,
-                timeout_seconds=bank.timeout_seconds,
-            )
-        except NotFoundError:  # from a node of a release up to 0.4.0
-            return StationReviews()
+        return bank.client.list_station_reviews(
+            bank.part_type,
+            self._station_id,
+            lost_digest=lost_digest,
+            timeout_seconds=bank.timeout_seconds,
+        )
 
     def _add_to_ledger(
         self, reviews: StationReviews, records: list[ContributionRecord], starts_sync: bool
@@ -163,6 +159,7 @@ class Delivery:
             self._retractions.quarantine_entries([entry])
             return
         with self._database.open_transaction():
+            entry.acknowledged_at = entry.receipt.acknowledged_at if entry.receipt else None
             entry.receipt = entry.version = entry.listed_at = None
             entry.withdrawn_batch_ids, entry.was_acknowledged = [], True
             self._outbox.write_entry(entry)
@@ -211,17 +208,11 @@ class Delivery:
         )
 
     def _settle_entry(self, entry: OutboxEntry) -> bool:
-        """Return whether the cluster has `entry`. If not, no delayed request can add it later.
-
-        Nodes of releases up to 0.4.0 cannot cancel, which leaves `entry.is_cancelled` false.
-        """
+        """Return whether the cluster has `entry`. If not, no delayed request can add it later."""
         if entry.is_cancelled:
             return False
-        try:
-            if all(r.receipt.sequence != entry.sequence for r in self.ledger.records.values()):
-                self._cancel_sequence(entry.sequence)
-        except NotFoundError:
-            return self._poll_entry(entry)
+        if all(r.receipt.sequence != entry.sequence for r in self.ledger.records.values()):
+            self._cancel_sequence(entry.sequence)
         if self._poll_entry(entry):
             return True
         entry.is_cancelled = True
@@ -232,12 +223,11 @@ class Delivery:
         """A later state of this disk may have left one upload in flight, with the next sequence."""
         if not self._database.run_query("SELECT 1 FROM withdrawals WHERE needs_cancellation"):
             return
-        with contextlib.suppress(NotFoundError):
-            first_sequence = self.ledger.min_sequence
-            self._cancel_sequence(first_sequence)
-            self._cancel_sequence(self._outbox.allocate_sequence(first_sequence))
-            self._database.run_query("UPDATE withdrawals SET needs_cancellation = FALSE")
-            self._refresh_ledger()
+        first_sequence = self.ledger.min_sequence
+        self._cancel_sequence(first_sequence)
+        self._cancel_sequence(self._outbox.allocate_sequence(first_sequence))
+        self._database.run_query("UPDATE withdrawals SET needs_cancellation = FALSE")
+        self._refresh_ledger()
 
     def settle_withdrawn_uploads(self, batch_ids: set[int]) -> None:
         """Afterwards `ledger` has each upload with rows of `batch_ids` that will ever be stored."""
@@ -246,8 +236,8 @@ class Delivery:
             if listed_entry.digest in self.ledger or batch_ids.isdisjoint(listed_entry.batch_ids):
                 continue
             entry = self._outbox.read_entry(listed_entry.entry_id)
-            if not (entry.is_removed() or self._settle_entry(entry) or entry.is_cancelled):
-                self.withdrawals.require_upgrade(f"cancel the upload of sequence={entry.sequence}")
+            if not entry.is_removed():
+                self._settle_entry(entry)
 
     def list_removed_digests(self) -> dict[str, int]:
         """Return the digests of the uploads that have lost rows, or would if they arrived.
@@ -267,12 +257,12 @@ class Delivery:
 
     def _submit_vectors(self, entry: OutboxEntry, vectors: Vectors) -> Receipt:
         bank = self._bank
-        origins = create_origins(self._reference_set, self._outbox, entry)
         cluster_id = get_cluster_id(bank.client.get_cluster_identity())
         epoch = entry.attempted_epoch if self._recovery_epoch is None else self._recovery_epoch
         entry.was_held |= entry.attempted_cluster_id not in (None, cluster_id)
         entry.was_held |= entry.attempted_epoch not in (None, epoch)
         self._record_attempt(entry, cluster_id, epoch)
+        origins = create_origins(self._reference_set, self._outbox, entry)
         while True:
             if entry.is_cancelled:
                 self._renumber_entry(entry)

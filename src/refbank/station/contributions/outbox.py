@@ -61,6 +61,7 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
     listed_at: float | None = None  # when the station first saw it listed
     is_retracted: bool = False
     receipt_signature: str | None = None  # exempts a resend from screening
+    acknowledged_at: float | None = None  # of a receipt that the cluster has lost
     # With "over_quota", the cluster has not stored the upload, so each sync sends it again.
     review_state: Literal["held", "over_quota", "rejected"] | None = None
     review_reason: str | None = None

@@ -7,7 +7,6 @@ from collections.abc import Collection
 
 import numpy as np
 
-from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.ledger import ContributionRecord
 from refbank.station.contributions.ledger_reader import StationLedger
 from refbank.station.contributions.lost_entries import rebuild_entry
@@ -81,12 +80,10 @@ class Retractions:
                 self._quarantine_foreign(contribution)
 
     def _download_rows(self, record: ContributionRecord) -> Vectors:
-        try:
-            return self._bank.client.export_retracted_vectors(
-                record.receipt, timeout_seconds=self._bank.timeout_seconds
-            )
-        except NotFoundError as error:  # Nodes up to release 0.4.0 serve only published rows.
-            raise UnavailableError(f"cannot read the retracted rows yet: {error}") from error
+        bank = self._bank
+        return bank.client.export_retracted_vectors(
+            record.receipt, timeout_seconds=bank.timeout_seconds
+        )
 
     def _read_rows(self, entry: OutboxEntry) -> tuple[Vectors | None, ContributionRecord | None]:
         """Return the rows that still exist, and their record if those are all of its rows."""

@@ -6,7 +6,7 @@ import time
 
 import numpy as np
 
-from refbank.protocol.origins import ApprovalRows, Origins
+from refbank.protocol.origins import MAX_ORIGINAL_COUNT, ApprovalRows, Original, Origins
 from refbank.replication.threads import iterate_between_live_searches
 from refbank.station.contributions.outbox import (
     Fingerprints,
@@ -51,6 +51,27 @@ def read_row_origins(
     return fingerprints, origins
 
 
+def _list_originals(outbox: Outbox, entry: OutboxEntry) -> list[Original]:
+    """Return the uploads with rows of `entry` that a lost ledger may have had, oldest first."""
+    if not (entry.was_acknowledged or entry.was_held):
+        return []
+    digests, own = {*entry.superset_digests, entry.digest}, outbox.read_fingerprints(entry)
+    originals = []
+    for item in (item for item in outbox.list_entries() if item.digest in digests):
+        fingerprints, indices = outbox.read_fingerprints(item), []
+        if item.digest != entry.digest and own is not None and fingerprints is not None:
+            indices = find_fingerprints(own, fingerprints).tolist()
+        originals.append(
+            Original(
+                digest=item.digest,
+                row_indices=tuple(index if index >= 0 else None for index in indices),
+                receipt_signature=item.receipt_signature,
+                acknowledged_at=item.acknowledged_at,
+            )
+        )
+    return originals[:MAX_ORIGINAL_COUNT]
+
+
 def create_origins(reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEntry) -> Origins:
     """Describe all rows of `entry` for its upload."""
     rows: dict[int, dict[int, int | None]] = {}
@@ -65,4 +86,5 @@ def create_origins(reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEnt
         )
         for batch_id, indices_by_row in sorted(rows.items())
     )
-    return Origins(approvals=approvals, sent_at=time.time())
+    originals = tuple(_list_originals(outbox, entry))
+    return Origins(approvals=approvals, sent_at=time.time(), originals=originals)

@@ -63,15 +63,10 @@ class ForeignContributions:
     def identify_batches(
         self, contribution: ForeignContribution, bank: PartTypeClient, record: ContributionRecord
     ) -> None:
-        """Compare its approvals with this disk's, once a node lists them."""
+        """Compare its approvals with this disk's."""
         if contribution.has_read_approvals or contribution.last_batch_id == 0:
             return
-        try:
-            approvals = bank.client.list_approvals(
-                record.receipt, timeout_seconds=bank.timeout_seconds
-            )
-        except NotFoundError:  # from a node of a release up to 0.4.0
-            return
+        approvals = bank.client.list_approvals(record.receipt, timeout_seconds=bank.timeout_seconds)
         read_approval = self._reference_set.read_approval
         contribution.batch_ids += [
             item.batch_id for item in approvals if read_approval(item.batch_id).is_same_batch(item)

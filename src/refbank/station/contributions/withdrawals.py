@@ -75,9 +75,6 @@ class BatchWithdrawals:
         """Return whether a request has failed that a later sync can complete."""
         return self._is_cluster_unavailable or bool(self._overloaded_keys)
 
-    def require_upgrade(self, purpose: str) -> None:
-        self.error = UnavailableError(f"upgrade every node to 0.5.0 or later to {purpose}")
-
     def list_entries(self, batch_id: int) -> list[OutboxEntry]:
         return [entry for entry in self._outbox.list_entries() if batch_id in entry.batch_ids]
 
@@ -178,8 +175,7 @@ class BatchWithdrawals:
         """Withdraw a recorded batch from its settled uploads. Return the affected contributions."""
         uploads = self._find_uploads([batch_id])[batch_id]
         result = self._send_withdrawal(batch_id, uploads)
-        with contextlib.suppress(NotFoundError):  # from a node of a release up to 0.4.0
-            self.announce_batch(batch_id)
+        self.announce_batch(batch_id)
         if self.error is not None:
             raise self.error
         found_ids = {*result.contribution_ids, *result.held_ids}
@@ -345,7 +341,7 @@ class BatchWithdrawals:
                         self._repeat_withdrawal(digest, item)
         newest_ids = list(list_withdrawn_batches(self._database))[-_ANNOUNCED_BATCH_COUNT:]
         key = "announcements"
-        with self._record_failure(key), contextlib.suppress(NotFoundError):  # from an older node
+        with self._record_failure(key):
             for batch_id in newest_ids if self._may_send(key) else ():
                 self.announce_batch(batch_id)
         return has_sent

@@ -1,0 +1,134 @@
+"""Reads one part type's ledger from a quorum, and appends to its tail.
+
+Each write is conditional on the head and on the keys that its decision saw. A request that races a
+commit, an approval or a rejection therefore repeats the decision, instead of being counted twice.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import time
+from collections.abc import Mapping, Sequence
+
+from refbank.errors import NotFoundError, OverloadedError, UnavailableError
+from refbank.protocol.ledger import ContributionRecord
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_head
+from refbank.server.ingest.rollbacks import refuse_after_rollback
+from refbank.server.ledger import held_uploads
+from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ledger.ingest_decision import create_rejection_error, create_review_error
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_removal_keys
+from refbank.server.ledger.tail import ENTRY_DECODER
+
+_HOLD_WAIT_SECONDS = 15.0
+
+
+class Ledger:
+    def __init__(self, archive: Archive) -> None:
+        self._archive, self._coordinator = archive, archive.coordinator
+        self._name, self._history = archive.name, archive.store.history
+        self._read_locally = archive.fetcher.read_locally
+        self._head_key, self._lock_key = keys.HEADS + archive.name, keys.HOLDS + archive.name
+        self._rollback_key = keys.ROLLBACKS + archive.name
+
+    async def read_ledger(self, tail_keys: Sequence[str]) -> LedgerSnapshot:
+        """Read tail keys from a quorum, and bring the history up to the head of that instant."""
+        reads = [self._head_key, self._rollback_key, keys.DISK_RESETS, *tail_keys]
+        result = await self._coordinator.transact(reads=reads)
+        await self._archive.catch_up(decode_head(result.records, self._name))
+        return await asyncio.to_thread(LedgerSnapshot, self._archive.store, self._name, result)
+
+    async def append_to_tail(
+        self,
+        snapshot: LedgerSnapshot,
+        puts: Mapping[str, bytes],
+        checked_keys: Sequence[str] = (),
+        deletes: Sequence[str] = (),
+        overwrites: Mapping[str, bytes] | None = None,
+        *,
+        needs_version: bool = True,
+    ) -> bool:
+        """Write the absent keys `puts` if the head and `checked_keys` are as in `snapshot`."""
+        conditions = dict.fromkeys([*puts, self._lock_key, self._rollback_key], 0)
+        conditions |= snapshot.get_revisions([self._head_key, *checked_keys])
+        puts = {**puts, **(overwrites or {})}
+        if needs_version:
+            puts[keys.PENDING + self._name] = b"1"
+        if any(key.startswith(keys.CATALOG) for key in puts):
+            result = await self._coordinator.write_catalog(
+                conditions, puts, deletes, reads=[self._lock_key]
+            )
+        else:
+            reads = [self._lock_key, self._rollback_key]
+            result = await self._coordinator.transact(
+                conditions=conditions, puts=puts, deletes=deletes, reads=reads
+            )
+        refuse_after_rollback(result.records, self._name)
+        if lock := result.records.get(self._lock_key):
+            if lock.value == keys.RESTORE_HOLD:
+                raise UnavailableError(
+                    f"part_type={self._name!r} accepts no change until `refbank restore` has "
+                    "loaded it"
+                )
+            await self._wait_until_unlocked(snapshot)
+        return result.succeeded
+
+    async def _wait_until_unlocked(self, snapshot: LedgerSnapshot) -> None:
+        head = decode_head(snapshot.records, self._name)
+        deadline = time.monotonic() + _HOLD_WAIT_SECONDS
+        while time.monotonic() < deadline:
+            await self._archive.version_changed.wait_until(
+                lambda: self._archive.version > (head.version if head else 0), 1.0
+            )
+            result = await self._coordinator.store.read_cached([self._lock_key, self._head_key])
+            if (
+                self._lock_key not in result.records
+                or decode_head(result.records, self._name) != head
+            ):
+                return
+        raise OverloadedError(f"part_type={self._name!r} is committing a version; retry shortly")
+
+    async def replicate_tail_entry(self, snapshot: LedgerSnapshot, *tail_keys: str) -> None:
+        """Finish the write of unpublished entries, whose first writer may have crashed."""
+        if records := [snapshot.records[key] for key in tail_keys if key in snapshot.records]:
+            await self._archive.replicate_entries([ENTRY_DECODER.decode(r.value) for r in records])
+
+    async def read_state(
+        self, contribution_id: str
+    ) -> tuple[ContributionRecord | None, HeldEntry | None, LedgerSnapshot]:
+        """Return the ledger's record and the review entry, from a quorum. At least one exists.
+
+        Both can after a recovery from an old store. The ledger then prevails.
+        """
+        name = self._name
+        reads = [
+            keys.format_contribution_key(name, contribution_id),
+            keys.format_radius_key(name, contribution_id),
+            *held_uploads.list_review_keys(name, contribution_id),
+        ]
+        snapshot = await self.read_ledger([*reads, *list_removal_keys(name, contribution_id)])
+        if any(entry.original_ids for entry in snapshot.tail.contributions):
+            snapshot = await self.read_ledger([*reads, *list_removal_keys(name)])
+        record = await self._read_locally(snapshot.find_record, contribution_id)
+        held = held_uploads.find_review_entry(snapshot.records, name, contribution_id)
+        if record is not None:
+            return record, held, snapshot
+        removals = await self._read_locally(snapshot.find_removals, [contribution_id])
+        rejection = next((item for item in removals if item.kind == "rejection"), None)
+        if held is not None:
+            return None, held.reject(rejection) if rejection else held, snapshot
+        if rejection is not None:
+            raise create_rejection_error(name, contribution_id, rejection)
+        message = f"part_type={name!r} has no contribution_id={contribution_id!r}"
+        if any(item.kind == "retraction" for item in removals):
+            message += "; its retraction is unmatched, and applies if it is resent"
+        raise NotFoundError(message)
+
+    async def read_contribution(self, contribution_id: str) -> ContributionRecord:
+        record, held, _ = await self.read_state(contribution_id)
+        if record is None:
+            assert held is not None
+            raise create_review_error(held.review)
+        return record

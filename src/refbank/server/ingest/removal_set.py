@@ -1,0 +1,221 @@
+"""Adds to a part type's removal set, and lists it. Every removal is acknowledged here."""
+
+from __future__ import annotations
+
+import logging
+import time
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from refbank.protocol.backups import Decision
+from refbank.protocol.ledger import PendingRemovals, Removal, UnmatchedRetraction
+from refbank.protocol.removals import (
+    RemovalList,
+    convert_to_stored,
+    select_retractions,
+    select_withdrawals,
+    split_removals,
+    unite_removals,
+)
+from refbank.server.cluster import keys
+from refbank.server.cluster.pending_decisions import encode_pending_decision
+from refbank.server.ingest.ledger import Ledger
+from refbank.server.ledger import held_uploads
+from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ledger.side_tables import encode_side_table_record, uses_side_tables
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
+from refbank.server.ledger.tail import encode_entries
+
+_TRANSACTION_REMOVAL_COUNT = 100  # The metadata store limits a transaction's operations.
+_REPLICATED_REMOVAL_COUNT = 1000
+_MAX_BATCH_BYTES = 1_200_000
+# Removals that change no row wait for the next version, unless they make the tail this large.
+_MAX_IDLE_TAIL_BYTES = 2**18
+_PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
+
+logger = logging.getLogger(__name__)
+
+
+def _describe_target(removal: Removal) -> str:
+    if removal.contribution_id is None and removal.approval is not None:
+        return f"batch_id={removal.approval.batch_id} of station_id={removal.station_id}"
+    rows = f"{len(removal.row_indices)} rows of " if removal.row_indices else ""
+    return f"{rows}contribution_id={removal.contribution_id}"
+
+
+def _encode_decision(name: str, removals: Sequence[Removal]) -> dict[str, bytes]:
+    """One record stands for all `removals` of a transaction."""
+    first, suffix = removals[0], f" and {len(removals) - 1} more" if removals[1:] else ""
+    decision = Decision(
+        kind=first.kind,
+        subject=name,
+        decision_id=first.removal_id,
+        description=_describe_target(first) + suffix,
+        author=first.author,
+        reason=first.reason,
+        created_at=first.created_at,
+    )
+    return encode_pending_decision(decision)
+
+
+class RemovalSet(Ledger):
+    # Additions
+
+    async def _write_removals(
+        self,
+        snapshot: LedgerSnapshot,
+        removals: Sequence[Removal],
+        *,
+        removes_rows: bool,
+        overwrites: Mapping[str, bytes] | None = None,
+        checked_keys: Sequence[str] = (),
+        deletes: Sequence[str] = (),
+    ) -> bool:
+        """Append `removals` in one transaction. Return False if `snapshot` is outdated."""
+        name, puts = self._name, encode_entries(self._name, *map(convert_to_stored, removals))
+        values = [r.value for key, r in snapshot.records.items() if key.startswith(keys.TAILS)]
+        is_large = sum(map(len, [*values, *puts.values()])) > _MAX_IDLE_TAIL_BYTES
+        overwrites = {**(overwrites or {}), **_encode_decision(name, removals)}
+        overwrites[keys.format_removal_revision_key(name)] = b"1"
+        if removes_rows:
+            overwrites[keys.REMOVAL_MARKERS + name] = b"1"
+            if (time_key := keys.format_removal_time_key(name)) not in snapshot.records:
+                overwrites[time_key] = b"%r" % time.time()
+        if not await self.append_to_tail(
+            snapshot,
+            puts,
+            checked_keys,
+            deletes,
+            overwrites,
+            needs_version=removes_rows or is_large,
+        ):
+            return False
+        for item in removals:
+            fields = msgspec.structs.replace(item, row_indices=item.row_indices[:100])
+            logger.info("recorded a %s", item.kind, extra={"fields": fields})
+        return True
+
+    async def _write_side_table(self, snapshot: LedgerSnapshot, removal: Removal) -> None:
+        name, target = self._name, removal.target
+        puts = encode_side_table_record(name, removal, snapshot.list_pending(target))
+        checked_keys = [keys.FEATURE_LEVEL, keys.format_contribution_key(name, target)]
+        checked_keys += (key for key in puts if not key.startswith(keys.QUOTAS))
+        puts |= _encode_decision(name, [removal])
+        await self.append_to_tail(snapshot, {}, checked_keys, (), puts, needs_version=False)
+
+    async def reject_held_upload(
+        self, snapshot: LedgerSnapshot, held: HeldEntry, rejection: Removal
+    ) -> bool:
+        """End the upload's review, if it is still held as in `snapshot`."""
+        name, contribution_id = self._name, held.review.contribution_id
+        held_key, rejected_key = held_uploads.list_review_keys(name, contribution_id)
+        checked_keys = [held_key, keys.format_contribution_key(name, contribution_id)]
+        puts = {rejected_key: msgspec.json.encode(held.reject(rejection))}
+        is_recorded = rejection in await self._read_locally(
+            snapshot.find_removals, [contribution_id]
+        )
+        if is_recorded or uses_side_tables(snapshot.records):
+            puts |= {} if is_recorded else _encode_decision(name, [rejection])
+            return await self.append_to_tail(
+                snapshot, {}, checked_keys, [held_key], puts, needs_version=False
+            )
+        return await self._write_removals(
+            snapshot,
+            [rejection],
+            removes_rows=False,
+            overwrites=puts,
+            checked_keys=checked_keys,
+            deletes=[held_key],
+        )
+
+    async def _write_missing(
+        self, snapshot: LedgerSnapshot, removals: list[Removal], matched: list[Removal]
+    ) -> bool:
+        """Return whether the set now has all `removals`, of which `matched` name ledger rows."""
+        records, matched_ids = snapshot.records, {item.removal_id for item in matched}
+        rejections = {item.target: item for item in removals if item.kind == "rejection"}
+        for held in held_uploads.decode_held_entries(records, self._name):
+            if rejection := rejections.get(held.review.contribution_id):
+                await self.reject_held_upload(snapshot, held, rejection)
+                return False
+        known = unite_removals(snapshot.tail.list_removals())
+        if uses_side_tables(records):
+            others = [*snapshot.pending, *held_uploads.decode_rejections(records, self._name)]
+            other_ids = matched_ids.union(item.removal_id for item in others)
+            if unmatched := next((r for r in removals if r.removal_id not in other_ids), None):
+                await self._write_side_table(snapshot, unmatched)
+                return False
+            removals = matched
+        known_ids = {item.removal_id for item in known}
+        missing = [item for item in removals if item.removal_id not in known_ids]
+        for batch in split_removals(missing, _TRANSACTION_REMOVAL_COUNT, _MAX_BATCH_BYTES):
+            removes_rows = any(item.removal_id in matched_ids for item in batch)
+            if not await self._write_removals(snapshot, batch, removes_rows=removes_rows):
+                return False
+        return True
+
+    async def append_removals(
+        self, removals: Sequence[Removal]
+    ) -> tuple[list[Removal], list[Removal]]:
+        """Commit `removals` to the metadata store, without making entry copies.
+
+        Return their unpublished tail entries, and those of them that remove acknowledged rows.
+        """
+        if not removals:
+            return [], []
+        name, reads = self._name, list_ledger_keys(self._name)
+        if any(item.kind == "rejection" for item in removals):
+            reads += held_uploads.list_review_keys(name, "")
+        while True:
+            snapshot = await self.read_ledger(reads)
+            matched, unrecorded = await self._read_locally(snapshot.plan_addition, removals)
+            if await self._write_missing(snapshot, unrecorded, matched):
+                return matched if uses_side_tables(snapshot.records) else unrecorded, matched
+
+    async def add_removals(self, removals: Sequence[Removal]) -> list[str]:
+        """Unite the set with `removals`, and return once that is durable.
+
+        Return the acknowledged contributions that a later version changes because of them. After
+        an error some may be recorded, and a repetition adds the others.
+        """
+        entries, matched = await self.append_removals(removals)
+        for batch in split_removals(entries, _REPLICATED_REMOVAL_COUNT, _MAX_BATCH_BYTES):
+            await self._archive.replicate_entries(list(map(convert_to_stored, batch)))
+        return list(dict.fromkeys(item.target for item in matched))
+
+    # Queries
+
+    async def list_removals(self, after_version: int) -> RemovalList:
+        """Return a page of the removals that the versions up to `after_version` do not record."""
+        name, history = self._name, self._history
+        reads = [*list_ledger_keys(name), keys.format_rejected_key(name, "")]
+        snapshot = await self.read_ledger(reads)
+
+        def create_page() -> RemovalList:
+            versions = history.list_removal_versions(after_version, self._archive.version)
+            page = versions[:_PAGE_VERSION_COUNT]
+            removals = [item for version in page for item in history.read_removals(version)]
+            if page != versions:
+                return RemovalList(removals=removals, next_after_version=page[-1])
+            pending = [*snapshot.pending, *held_uploads.decode_rejections(snapshot.records, name)]
+            pending = history.exclude_recorded(pending, after_version)
+            return RemovalList(removals=unite_removals([*pending, *removals]))
+
+        return await self._read_locally(create_page)
+
+    async def read_pending_removals(self) -> PendingRemovals:
+        """Include the withdrawals that await the approval or the resend of their contribution."""
+        snapshot = await self.read_ledger(list_ledger_keys(self._name))
+        tail = await self._read_locally(snapshot.resolve_tail)
+        unmatched = select_withdrawals(await self._read_locally(snapshot.list_unmatched))
+        return PendingRemovals(
+            retractions=tail.retractions, withdrawals=tail.withdrawals + unmatched
+        )
+
+    async def list_unmatched_retractions(self) -> list[UnmatchedRetraction]:
+        snapshot = await self.read_ledger(list_ledger_keys(self._name))
+        return [
+            UnmatchedRetraction(part_type=self._name, retraction=item, state="unmatched")
+            for item in select_retractions(await self._read_locally(snapshot.list_unmatched))
+        ]

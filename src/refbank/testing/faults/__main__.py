@@ -13,15 +13,17 @@ import typer
 
 from refbank.deployment.topology import MetadataKind
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.testing.faults import audit
+from refbank.testing.faults import audit, availability
 from refbank.testing.faults.plant import create_recording_client, run_plant
 from refbank.testing.faults.runner import REPORT_NAME, draw_fault_names, run_faults
 from refbank.testing.faults.sandbox import get_sandbox_prefix
+from refbank.testing.faults.slow_faults import list_slow_faults
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.faults.testbed import RunOptions
 from refbank.testing.history import HistoryWriter, Report, Violation
 
 _PRINTED_VIOLATION_COUNT = 5
+_MEASURED_FAULT_NAMES = ("kill_merger", "pause_merger", "kill_etcd_leader", "partition_merger")
 
 FaultsOption = Annotated[
     list[str] | None, typer.Option("--fault", help="Inject these, in order, instead of a draw.")
@@ -102,6 +104,46 @@ def run_campaign(
         f"{fault_counts.total()} faults of {len(fault_counts)} kinds, {violation_count} violations"
     )
     raise typer.Exit(1 if violation_count else 0)
+
+
+@app.command("gaps")
+def measure_gaps(
+    output_directory: Path,
+    run_count: int = 3,
+    parallel_run_count: int = 1,
+    node_count: Annotated[int, typer.Option(min=3)] = 3,
+    fault_names: FaultsOption = None,
+    bank_scale: BankScaleOption = 1,
+) -> None:
+    """Print each fault's longest gap in scoring, acknowledgement and publication."""
+    options = RunOptions(
+        0, node_count=node_count, is_sandboxed=True, bank_scale=bank_scale, measures_gaps=True
+    )
+    names = fault_names or [*_MEASURED_FAULT_NAMES, *list_slow_faults(options)]
+    # Each fault gets a new cluster, whose history is as short as that of the others.
+    runs = {
+        output_directory.absolute() / f"{name}-{seed}": (name, seed)
+        for name in names
+        for seed in range(1, run_count + 1)
+    }
+
+    def run_fault(directory: Path) -> Report:
+        name, seed = runs[directory]
+        report = _run_in_sandbox(directory, dataclasses.replace(options, seed=seed), [name])
+        print(directory, *report.violations[:_PRINTED_VIOLATION_COUNT], sep="\n  ", flush=True)
+        return report
+
+    with ThreadPoolExecutor(parallel_run_count) as pool:
+        reports = list(pool.map(run_fault, runs))
+    print(availability.format_gap_table(list(runs)))
+    raise typer.Exit(1 if any(report.violations for report in reports) else 0)
+
+
+@app.command("probe", hidden=True)
+def run_probes(directory: Path, client_config: Path, history_directory: Path) -> None:
+    config = read_config_file(client_config, ClientConfig)
+    history = HistoryWriter(history_directory, "probe")
+    availability.run_probes(lambda: create_recording_client(history, config), directory)
 
 
 @app.command("run", hidden=True)

@@ -20,6 +20,7 @@ from refbank.testing.faults import (
     retraction_faults,
     review_faults,
     row_file_faults,
+    slow_faults,
     snapshot_faults,
     station_faults,
 )
@@ -160,6 +161,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     ]
     faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
     faults |= replica_faults.list_faults_under_line(faults)
+    faults |= slow_faults.list_slow_faults(options)
     for failpoint in list_failpoints():
         if (has_etcd or not failpoint.is_in_rejoin) and (is_current or not failpoint.is_in_packing):
             for action in ("kill", "stop"):

@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 
 
 @contextlib.contextmanager
-def _kill_node(testbed: FaultTestbed, index: int) -> Iterator[None]:
+def kill_node(testbed: FaultTestbed, index: int) -> Iterator[None]:
     testbed.kill_nodes([index])
     yield
     testbed.start_nodes([index])
@@ -67,7 +67,7 @@ def _inject_on_nodes(
     testbed: FaultTestbed, indices: Collection[int], damaged_indices: Collection[int]
 ) -> Iterator[None]:
     """Give each node a fault of its own. Nodes in `damaged_indices` may lose their data first."""
-    faults = [_kill_node, _pause_node]
+    faults = [kill_node, _pause_node]
     faults += [_cut_links, _cut_links] if testbed.network else []
     faults += [_cut_power, _fill_disk, _block_disk] if testbed.has_disks else []
     with contextlib.ExitStack() as stack:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import logging
 import random
 import time
@@ -13,9 +14,10 @@ import msgspec
 from threadpoolctl import threadpool_limits
 
 from refbank.errors import InvalidInputError
-from refbank.testing.faults import audit
+from refbank.testing.faults import audit, availability
 from refbank.testing.faults.catalog import list_faults
 from refbank.testing.faults.disk_faults import expect_repaired_disks
+from refbank.testing.faults.slow_faults import needs_sync_delay
 from refbank.testing.faults.targets import FailpointNotReachedError
 from refbank.testing.faults.testbed import FaultTestbed, RunOptions
 from refbank.testing.history import Report, check_history, events, read_history
@@ -69,6 +71,8 @@ def _inject_faults(testbed: FaultTestbed, options: RunOptions, fault_names: Sequ
     faults = list_faults(options)
     for index, name in enumerate(fault_names):
         testbed.sleep_randomly(1.0)
+        if options.measures_gaps:
+            availability.wait_for_probes(testbed.directory)
         started_at = time.monotonic()
         logger.info("fault %d: %s, at monotonic time %.3f", index, name, started_at)
         try:
@@ -92,10 +96,16 @@ def run_faults(directory: Path, options: RunOptions, fault_names: Sequence[str])
         raise InvalidInputError(f"faults {sorted(unknown_names)} do not exist for {options}")
     if options.previous_release is not None:
         fault_names = insert_upgrade(fault_names)
+    options = dataclasses.replace(options, delays_syncs=any(map(needs_sync_delay, fault_names)))
     directory.mkdir(parents=True)
     with _log_to_file(directory / "faults.log"), FaultTestbed(directory, options) as testbed:
         try:
-            _inject_faults(testbed, options, fault_names)
+            with (
+                availability.start_probes(testbed)
+                if options.measures_gaps
+                else contextlib.nullcontext()
+            ):
+                _inject_faults(testbed, options, fault_names)
             testbed.kill_plants()
             plants = [plant.directory for plant in testbed.plants]
             audit.complete_history(testbed.client, testbed.history, plants, testbed.restores)

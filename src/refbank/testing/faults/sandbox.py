@@ -5,11 +5,12 @@ The kernel removes every process, link and mount in them when the command ends.
 
 from __future__ import annotations
 
+import contextlib
 import fcntl
 import os
 import struct
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 _BRIDGE_NAME = "bridge0"
@@ -98,6 +99,19 @@ class Network:
         )
         for name in receivers:
             run_command(*self.get_command_prefix(name), "nft", "-f", "-", input_text=ruleset)
+
+    @contextlib.contextmanager
+    def limit_rate(self, name: str, bits_per_second: int) -> Iterator[None]:
+        """Limit each direction of the host's link. Packets queue for up to 200 ms."""
+        ends = [(["tc"], name), ([*self.get_command_prefix(name), "tc"], "eth0")]
+        bucket = ["tbf", "rate", str(bits_per_second), "burst", "16kb", "latency", "200ms"]
+        for command, device in ends:
+            run_command(*command, "qdisc", "add", "dev", device, "root", *bucket)
+        try:
+            yield
+        finally:
+            for command, device in ends:
+                run_command(*command, "qdisc", "delete", "dev", device, "root")
 
     def heal_partitions(self) -> None:
         for name in self._addresses:

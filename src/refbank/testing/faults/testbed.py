@@ -26,7 +26,7 @@ from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.quorum import compute_majority, compute_max_minority
 from refbank.replication.sharing import SHARING_DIRECTORY_VARIABLE
 from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE
-from refbank.testing.faults import audit
+from refbank.testing.faults import audit, sync_delay
 from refbank.testing.faults.part_types import PART_TYPES
 from refbank.testing.faults.plant import create_recording_client
 from refbank.testing.faults.sandbox import Disk, Network, can_mount_disks
@@ -49,6 +49,8 @@ class RunOptions:
     is_sandboxed: bool = False  # whether this process runs under `get_sandbox_prefix`
     bank_scale: int = 1  # multiplies the capacities of SUMMARY_PART_TYPES
     previous_release: str | None = None  # the PYTHONPATH of each process until its first restart
+    delays_syncs: bool = False  # whether the nodes run under sync_delay.py
+    measures_gaps: bool = False  # whether the probes of availability.py run
 
 
 @contextlib.contextmanager
@@ -124,7 +126,7 @@ class FaultTestbed:
             nodes=[NodeSpec(host=self._add_host(f"node-{index}")) for index in self.voters],
             config_overrides={"scoring_thread_count": 2, "merge_thread_count": 1},
             environment=lambda index: self._environment | self.node_environments.get(index, {}),
-            command_prefix=lambda index: self._get_command_prefix(f"node-{index}"),
+            command_prefix=self._get_node_prefix,
             timer_scale=1.0,
         )
         for index in self.nodes:
@@ -155,6 +157,15 @@ class FaultTestbed:
 
     def _get_command_prefix(self, name: str) -> list[str]:
         return self.network.get_command_prefix(name) if self.network else []
+
+    def _get_node_prefix(self, index: int) -> list[str]:
+        prefix = self._get_command_prefix(f"node-{index}")
+        if self._options.delays_syncs:
+            prefix += sync_delay.get_command_prefix(self.get_sync_delay_path(index))
+        return prefix
+
+    def get_sync_delay_path(self, index: int) -> Path:
+        return self.directory / f"node-{index}.sync-delay"
 
     def mount_disk(self, mount_point: Path) -> None:
         if self.has_disks:

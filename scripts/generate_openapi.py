@@ -24,6 +24,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.packs import PackSummary
+from refbank.protocol.removed_rows import RemovedRowsQuery, RemovedRowsResponse
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
 from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
@@ -319,6 +320,12 @@ OPERATIONS = {
         "known_version, wait up to wait_seconds for a higher one.",
         HeadResponse,
         query=HeadQuery,
+    ),
+    "wait_for_removed_rows": Operation(
+        "Read the signed vector IDs of all acknowledged removals that this node knows, merged or "
+        "not. With the last response's cursor, wait up to wait_seconds for a change.",
+        RemovedRowsResponse,
+        query=RemovedRowsQuery,
     ),
     "send_replica_blob": Operation(
         "Read a manifest, router or shard segment of a recent version. With the header "

@@ -149,32 +149,6 @@ def test_the_comparison_with_the_calibration_parts_is_recomputed(line, offset, o
     assert [v.promise for v in violations if "calibration parts" in v.description] == expected
 
 
-def retract_during_disk_fault(line):
-    line.retract_contribution(0)
-    line.publish_version()
-    line.record_event(events.LineDiskFault, started_at=0.0, **PART_TYPE)
-
-
-def test_refusal_for_a_newer_version_needs_a_removal_and_a_failing_disk(line):
-    line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e-9)
-    refusal = line.events[-1]
-    line.assert_caught("P5", "no later version removes")
-    retract_during_disk_fault(line)
-    assert check_history(line.events).violations == []
-    line.events.pop()
-    line.assert_caught("P5", "its disk worked")
-    line.replace_event(refusal, started_at=refusal.started_at - 2)  # The machine's disk stalled.
-    assert check_history(line.events).violations == []
-
-
-def test_refusal_for_a_newer_version_needs_a_failing_score_there(line):
-    line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e-9)
-    retract_during_disk_fault(line)
-    assert check_history(line.events).violations == []
-    line.judge_part(2, outcome="not_inspected", failing_version=3, threshold=1e9)
-    line.assert_caught("P5", "version=3 covers")
-
-
 def test_parts_may_be_lost_without_a_replica(line):
     line.judge_part(3, scoring="cluster")
     line.refuse_part()

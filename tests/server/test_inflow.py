@@ -9,7 +9,7 @@ from refbank.server.scoring.workers import ScoringWorkers
 
 
 async def test_the_backlog_of_the_last_frame_expires():
-    service = ScoringService(Mock(), Mock(), Mock(), Mock(), workers := ScoringWorkers(1))
+    service = ScoringService(Mock(), Mock(), Mock(), Mock(), workers := ScoringWorkers(1), Mock())
     service.start()
     try:
         workers.record_inflow(700, 5.0)

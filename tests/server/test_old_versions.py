@@ -23,7 +23,7 @@ async def create_replica(node):
 
 def create_service(node, replica):
     host = Mock(open_replica=AsyncMock(return_value=replica))
-    return ScoringService(node.coordinator, Mock(), Mock(), host, Mock(thread_count=1))
+    return ScoringService(node.coordinator, Mock(), Mock(), host, Mock(thread_count=1), Mock())
 
 
 async def test_a_pinned_version_without_shards_is_rebuilt(nodes, monkeypatch):

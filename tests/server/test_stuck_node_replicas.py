@@ -77,7 +77,9 @@ async def test_gateway_below_a_retraction_uses_the_route(
 ):
     replica = Mock(select_version=lambda *_: (SimpleNamespace(version=loaded_version), []))
     host, workers = Mock(replicas={"door": replica}), Mock(thread_count=1)
-    service = ScoringService(Mock(catalog=view.catalog), Mock(), view.placement, host, workers)
+    service = ScoringService(
+        Mock(catalog=view.catalog), Mock(), view.placement, host, workers, Mock()
+    )
     service.find_route = AsyncMock()
     scorer = await service._select_scorer(
         view.catalog.part_types["door"], ScoreQuery(version=named_version)

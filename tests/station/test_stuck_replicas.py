@@ -13,14 +13,13 @@ from refbank import Client, errors
 from refbank.client import version_source
 from refbank.protocol import heads
 from refbank.protocol.connection import Connection
-from refbank.replication.source import HeadNotice
 from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.station import floor
-from refbank.station.inspection import freshness, inspector, scoring_paths
+from refbank.station.inspection import freshness, removal_tracker, scoring_paths
+from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
 from refbank.station.replica import record
 from refbank.station.replica import replica as replica_module
 from refbank.station.replica import status as status_module
-from refbank.station.replica.retractions import add_notice, find_required_version
 from refbank.station.replica.source import ClientSource
 from refbank.station.replica.status import ReplicaStatus
 
@@ -50,7 +49,6 @@ def downloads(monkeypatch):
     monkeypatch.setattr(replica_module, "_BLOCKED_RETRY_SECONDS", 0.2)
     monkeypatch.setattr(replica_module, "_POLL_SECONDS", 0.2)
     monkeypatch.setattr(scoring_paths, "_CLUSTER_ATTEMPT_SECONDS", 120)
-    monkeypatch.setattr(inspector, "_RETRACTION_CHECK_SECONDS", 120, raising=False)
     return state
 
 
@@ -70,72 +68,42 @@ def open_with_approved_defect(line, **options):
     return station, part, receipt
 
 
-def wait_for_notice(line, station, version):
-    line.wait_until(lambda: version in station._components.paths.replica._record.retraction_times)
+def retract_and_wait(line, station, receipt, part):
+    """Return once the station, whose replica is stuck, no longer passes `part`."""
+    line.retract_contribution(receipt)
+    line.wait_until(lambda: station.inspect_part(part, timeout_seconds=120).outcome != "pass")
 
 
 @pytest.mark.parametrize(
-    ("scoring", "fault", "expected"),
-    [
-        ("local", "full", "not_inspected"),
-        ("local", "hung", "not_inspected"),
-        ("auto", "hung", "fail"),
-    ],
+    ("scoring", "fault"), [("local", "full"), ("local", "hung"), ("auto", "hung")]
 )
-def test_retracted_defect_stops_passing_after_15_minutes(
-    line, downloads, suspend, scoring, fault, expected
+def test_a_stuck_replica_passes_good_parts_and_no_retracted_defect(
+    line, downloads, suspend, monkeypatch, scoring, fault
 ):
     station, part, receipt = open_with_approved_defect(line, scoring=scoring)
     with station:
-        downloads.fault = fault
-        line.publish_vectors(line.sample_patches(10))
+        downloads.fault, normal_part = fault, line.export_bank()[:20]
+        # The guard needs no node, so an overloaded cluster changes nothing.
+        monkeypatch.setattr(scoring_paths.ClusterScorer, "score_patches", None)
+        retract_and_wait(line, station, receipt, part)
         suspend.seconds += 1000
-        assert station.inspect_part(part).outcome == "pass"  # This lag hides no retraction.
-        wait_for_notice(line, station, line.retract_contribution(receipt))
-        assert station.inspect_part(part).outcome == expected
-        assert station.inspect_part(normal_part := line.export_bank()[:20]).outcome == "pass"
-        suspend.seconds += 900
-        assert (station.inspect_part(normal_part).outcome == "pass") == (scoring == "auto")
-        assert station.inspect_part(part).outcome == expected
+        assert station.inspect_part(part).reason.startswith(REFUSAL_PREFIX)
+        assert station.inspect_part(normal_part).outcome == "pass"
         assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
         downloads.fault = None
         line.wait_until(lambda: station.get_state().replica_version == line.get_head().version)
         assert station.inspect_part(part).outcome == "fail"
-        assert station.inspect_part(line.export_bank()[:20]).outcome == "pass"
+        assert station.inspect_part(normal_part).outcome == "pass"
 
 
 def test_a_stuck_local_replica_passes_nothing_once_every_row_is_retracted(line, downloads):
     station, part, _ = open_with_approved_defect(line, scoring="local")
     with station:
-        downloads.fault = "full"
+        downloads.fault, normal_part = "full", line.export_bank()[:20]
         for contribution in line.client.list_contributions(line.part_type):
-            wait_for_notice(line, station, line.retract_contribution(contribution.receipt))
-        verdict = station.inspect_part(part)
-        assert verdict.outcome == "not_inspected" and "empty" in verdict.reason
-
-
-@pytest.mark.parametrize("scoring", ["local", "auto"])
-def test_an_overloaded_cluster_is_no_outage_for_a_failing_replica(
-    line, downloads, monkeypatch, scoring
-):
-    def refuse_part(*_):
-        raise errors.OverloadedError("the scoring queue is full")
-
-    station, part, receipt = open_with_approved_defect(line, scoring=scoring)
-    with station:
-        downloads.fault = "full"
-        monkeypatch.setattr(scoring_paths.ClusterScorer, "score_patches", refuse_part)
-        wait_for_notice(line, station, line.retract_contribution(receipt))
-        line.wait_until(lambda: station._components.paths.get_status().failing_since)
-        verdict = station.inspect_part(part)
-        assert verdict.outcome == "not_inspected" and "overloaded" in verdict.reason
-        assert station.inspect_part(line.sample_patches(20, offset=-0.5)).outcome == "fail"
-
-
-def test_a_loading_replica_keeps_judging_while_the_cluster_is_overloaded():
-    verdict = SimpleNamespace(outcome="pass", version=1)
-    status = ReplicaStatus(version=1, retracted_version=2, behind_since=0.0)
-    assert freshness.check_overloaded_pass(verdict, status) is verdict
+            line.retract_contribution(contribution.receipt)
+        line.wait_until(lambda: "20 of its" in (station.inspect_part(normal_part).reason or ""))
+        assert station.inspect_part(part).outcome == "not_inspected"
 
 
 def test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk(
@@ -148,7 +116,8 @@ def test_replica_passes_nothing_that_the_cluster_rejects_on_a_full_disk(
     with station:
         downloads.fault = "full"
         monkeypatch.setattr(floor, "write_state_file", fail_write)
-        wait_for_notice(line, station, line.retract_contribution(receipt))
+        monkeypatch.setattr(removal_tracker, "write_state_file", fail_write)
+        retract_and_wait(line, station, receipt, part)
         assert station.inspect_part(part, timeout_seconds=120).outcome == "not_inspected"
         assert station.inspect_part(line.export_bank()[:20]).outcome == "pass"
 
@@ -212,7 +181,6 @@ def test_stored_ages_do_not_rely_on_the_wall_clock(line, suspend, monkeypatch, h
     monkeypatch.setattr(record, "read_boot_id", lambda: "first", raising=False)
     stored, stopped_at = record.ReplicaRecord(line.directory / "record"), time.time()
     stored.add_confirmation("digest", known_at := record.read_uptime_seconds(), ())
-    stored.retraction_times = {2: known_at}
     stored.write_owner("cluster", line.client.get_part_type(line.part_type))
     suspend.seconds += 1000
     monkeypatch.setattr(time, "time", lambda: stopped_at + 5)
@@ -221,17 +189,6 @@ def test_stored_ages_do_not_rely_on_the_wall_clock(line, suspend, monkeypatch, h
     loaded = record.ReplicaRecord(line.directory / "record")
     expected = {} if has_rebooted else {"digest": pytest.approx(known_at, abs=1e-3)}
     assert loaded.confirmation_times == expected
-    assert find_required_version(loaded.retraction_times, record.read_uptime_seconds()) == 2
-
-
-def test_time_limit_outlasts_a_restart(line, downloads, suspend):
-    station, _, receipt = open_with_approved_defect(line, scoring="local")
-    with station:
-        downloads.fault = "full"
-        wait_for_notice(line, station, version := line.retract_contribution(receipt))
-    suspend.seconds += 900
-    with line.open_station(scoring="local") as station:
-        assert station._components.paths.get_status().required_version == version
 
 
 def test_stuck_replica_is_a_problem_without_any_retraction(line, downloads):
@@ -289,32 +246,6 @@ def test_first_part_after_a_pause_waits_for_its_confirmation(line, suspend, monk
         assert any(inspect_after_pause().outcome == "pass" for _ in range(20))
 
 
-def create_notice(version, retracted_version):
-    return HeadNotice(
-        part_type=None,
-        version=version,
-        digest="",
-        cluster=None,
-        age_seconds=0.0,
-        retracted_version=retracted_version,
-    )
-
-
-def test_later_retractions_do_not_extend_the_time_limit():
-    times = add_notice({}, create_notice(5, 5), 4, 0.0)
-    times = add_notice(times, create_notice(7, 6), 4, 600.0)
-    times = add_notice(times, create_notice(4, 0), 4, 700.0)  # from a lagging node
-    assert [find_required_version(times, now) for now in (899.0, 900.0, 1500.0)] == [0, 5, 6]
-    assert add_notice(times, create_notice(7, 6), 5, 800.0) == {6: 600.0}
-
-
-def test_head_of_the_previous_release_counts_as_a_retraction_until_one_is_named():
-    times = add_notice({}, create_notice(7, None), 4, 0.0)
-    assert find_required_version(times, 900.0) == 7
-    assert add_notice(times, create_notice(8, 5), 4, 100.0) == {5: 0.0}
-    assert add_notice(times, create_notice(8, 3), 4, 100.0) == {}
-
-
 def test_age_on_the_cluster_includes_the_age_of_the_nodes_catalog(line, monkeypatch):
     async def add_route_age(connection, method, path, **options):
         headers, body = await request_once(connection, method, path, **options)
@@ -364,23 +295,6 @@ def test_a_hung_update_hides_no_revocation_or_retirement(
                 line.client.retire_part_type(line.part_type)
             line.wait_until(lambda: station.inspect_part(part).outcome == "not_inspected")
             line.wait_until(lambda: isinstance(paths.get_status().error, expected_error))
-
-
-def test_a_pass_is_checked_on_a_version_that_the_nodes_have_loaded(line, downloads, monkeypatch):
-    def refuse_superseded_version(scorer, patches, query, *arguments):
-        if query.version not in (None, head_version):  # It loads for longer than the check waits.
-            raise errors.UnavailableError(f"version={query.version} is loading")
-        return score_patches(scorer, patches, query, *arguments)
-
-    score_patches = scoring_paths.ClusterScorer.score_patches
-    station, part, receipt = open_with_approved_defect(line, scoring="local")
-    with station:
-        downloads.fault = "hung"
-        wait_for_notice(line, station, line.retract_contribution(receipt))
-        line.publish_vectors(line.sample_patches(10))
-        head_version = line.client.score_patches(line.part_type, part).version
-        monkeypatch.setattr(scoring_paths.ClusterScorer, "score_patches", refuse_superseded_version)
-        assert station.inspect_part(part).outcome == "not_inspected"
 
 
 @pytest.mark.parametrize("scoring", ["cluster", "auto"])

@@ -50,6 +50,14 @@ class ScoreQuery(
     threshold: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     extractor_id: str | None = None
     part_type_id: str | None = None
+    # Ignore the removed rows that the scorer knows. With `threshold`, a patch within it then keeps
+    # some row that covers it, not always the nearest.
+    without_removed_rows: bool = False
+
+    @property
+    def reported_threshold(self) -> float | None:
+        """The result omits the distances up to it."""
+        return None if self.without_removed_rows else self.threshold
 
     @property
     def sufficient_distance(self) -> float:

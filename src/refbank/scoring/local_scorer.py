@@ -20,6 +20,7 @@ from refbank.protocol.part_type_ids import check_part_type_id
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.replication.subscriber import Subscriber
 from refbank.replication.threads import create_low_priority_executor, set_live_search_count
+from refbank.scoring.guarded_views import GuardedViews
 from refbank.scoring.scorer import check_extractor
 from refbank.scoring.search_timer import SearchTimer
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
@@ -104,8 +105,11 @@ def _run_search(search: Callable[[], T], cancellation: Cancellation, options: Ca
 class LocalScorer:
     """Thread-safe. Its subscriber loads only committed versions, with all of their shards."""
 
-    def __init__(self, subscriber: Subscriber, part_type: PartType, thread_count: int) -> None:
+    def __init__(
+        self, subscriber: Subscriber, part_type: PartType, thread_count: int, views: GuardedViews
+    ) -> None:
         self._subscriber, self.part_type, self._thread_count = subscriber, part_type, thread_count
+        self._views = views
 
     def _select_version(self, query: ScoreQuery) -> tuple[Manifest, list[ExactIndex]]:
         shards = range(self.part_type.shard_count)
@@ -129,6 +133,10 @@ class LocalScorer:
             )
         return selected
 
+    def holds_removed_rows(self, version: int) -> bool:
+        indexes = self._select_version(ScoreQuery(version=version))[1]
+        return self._views.get_views(indexes) != indexes
+
     def score_patches(
         self,
         patches: Vectors,
@@ -141,6 +149,8 @@ class LocalScorer:
         check_extractor(self.part_type, query.extractor_id)
         reshape_to_rows(patches, self.part_type.dimension, name="patches, as rows,")
         manifest, indexes = self._select_version(query)
+        if query.without_removed_rows:
+            indexes = self._views.get_views(indexes)
         cancellation = Cancellation()
         search = functools.partial(
             CPU_BACKEND.search_indexes,
@@ -159,4 +169,4 @@ class LocalScorer:
             if options.priority == "live" and indexes[0].residency == "codes":
                 self._subscriber.code_searches.record_search(time.perf_counter() - started_at)
         result = ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
-        return result.finalize(query.top_count, query.threshold)
+        return result.finalize(query.top_count, query.reported_threshold)

@@ -37,6 +37,7 @@ from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
 from refbank.server.distribution.heads import HeadFeed
+from refbank.server.distribution.removed_rows import RemovedRowsFeed
 from refbank.server.distribution.report_batches import ReportBatches
 from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
@@ -153,8 +154,16 @@ class Node:
             config.data_directory,
         )
         workers = ScoringWorkers(config.scoring_thread_count or core_count)
+        self.removed_rows = RemovedRowsFeed(
+            self.coordinator, self.archives, self.transport, self.keyring, config.data_directory
+        )
         self.scoring = ScoringService(
-            self.coordinator, self.transport, placement, self.host, workers
+            self.coordinator,
+            self.transport,
+            placement,
+            self.host,
+            workers,
+            self.removed_rows.get_views,
         )
         self.head_feed = HeadFeed(self.coordinator)
         self.blob_sender = BlobSender(lambda: workers.get_utilization() > 0.001)
@@ -299,6 +308,7 @@ class Node:
             run_periodically(self.removal.save_marker, 1.0),
             run_periodically(self.identity.update_labels, 1.0, changed),
             run_periodically(self.head_feed.announce_heads, 60.0, changed),
+            run_periodically(self.removed_rows.update_lists, 0.5, changed),
             run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
             run_periodically(self.host.update_shards, 1.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),

@@ -20,6 +20,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.heads import SignedHead, read_statement
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.stations import ReceivedReport
 from refbank.station.audit.trail import AuditTrail
@@ -37,6 +38,7 @@ from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
+from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ClusterScorer, ScoringPaths, SyncScorer
 from refbank.station.options import (
     StationOptions,
@@ -97,6 +99,8 @@ class Components:
             self._heads = HeadTracker(
                 directory, client, part_type, station_id, self.binding, deletion
             )
+            self.removals = RemovalTracker(directory, self.bank, self.binding)
+            stack.callback(self.removals.close)
             self.paths = self._open_paths(cluster_scorer)
             stack.callback(self.paths.close)
             self.bank = dataclasses.replace(self.bank, scorer=self.paths)
@@ -108,6 +112,7 @@ class Components:
                 self.binding,
                 self._floor,
                 self.paths,
+                self.removals,
                 trust_stored_version=options.trust_stored_version,
             )
             try:
@@ -120,6 +125,7 @@ class Components:
                     self.paths.close()
                     shutil.rmtree(directory / "replica", ignore_errors=True)
                 raise
+            self.removals.start()
             self.opening_check.start()
             stack.callback(self.opening_check.close)
             self._heads.start()
@@ -167,6 +173,7 @@ class Components:
                 binding=self.binding,
                 opening_check=self.opening_check,
                 heads=self._heads,
+                removals=self.removals,
                 calibrator=self.calibrator,
                 known_defects=self.known_defects,
                 min_patch_count=options.min_patch_count,
@@ -178,6 +185,10 @@ class Components:
                 stack.callback(self.paths.close)  # First, which ends every wait for a version.
             self._resources = stack.pop_all()
 
+    def _observe_head(self, head: SignedHead) -> None:
+        self._heads.observe_head(head)
+        self.removals.observe_head(read_statement(head))
+
     def _open_paths(self, scorer: ClusterScorer) -> ScoringPaths:
         client, part_type, replica = self.bank.client, self.options.part_type, None
         mode, reason = self.options.scoring, "scoring='cluster'"
@@ -187,11 +198,14 @@ class Components:
                 replica = StationReplica(
                     self.directory / "replica",
                     part_type,
-                    functools.partial(ClientSource, self.bank, self._heads.observe_head),
+                    functools.partial(ClientSource, self.bank, self._observe_head),
                     self.binding,
+                    self.removals.views,
                     self.options.thread_count,
                     self.options.replica_memory_bytes,
                 )
+                if replica.missing_retraction_version:
+                    self.removals.require_version(replica.missing_retraction_version)
         except (AuthenticationError, OSError) as error:
             if mode == "local":
                 raise

@@ -99,6 +99,7 @@ class PartTypeClient:
         threshold: float | None = None,
         excluded_ids: VectorIds | None = None,
         priority: Priority = "live",
+        without_removed_rows: bool = False,
     ) -> ScoreResult:
         query = create_message(
             ScoreQuery,
@@ -107,6 +108,7 @@ class PartTypeClient:
             threshold=threshold,
             extractor_id=self.extractor_id,
             part_type_id=self.part_type_id,
+            without_removed_rows=without_removed_rows,
         )
         rows = reshape_to_rows(patches, name="patches")  # The scorer checks the values, once.
         options = CallOptions(priority, time.monotonic() + self.timeout_seconds)

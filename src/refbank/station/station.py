@@ -203,6 +203,7 @@ class Station:
             components.paths,
             components.bank,
             components.opening_check,
+            components.removals,
             components.get_dimension,
             timeout_seconds,
         )

@@ -49,6 +49,7 @@ class ScoringCalls(BaseCalls):
         priority: Priority | None = None,
         timeout_seconds: float | None = None,
         fail_fast: bool = False,
+        without_removed_rows: bool = False,
     ) -> ScoreResult:
         """Return each patch's exact nearest distance within one version.
 
@@ -60,6 +61,7 @@ class ScoringCalls(BaseCalls):
         Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
         With `part_type_id`, a later part type of the same name raises NotFoundError.
         With `fail_fast`, the call does not wait for its timeout while no node is reachable.
+        `without_removed_rows` is for a Station's removal guard; see ScoreQuery.
         """
         query = create_message(
             ScoreQuery,
@@ -68,6 +70,7 @@ class ScoringCalls(BaseCalls):
             threshold=threshold,
             extractor_id=extractor_id,
             part_type_id=part_type_id,
+            without_removed_rows=without_removed_rows,
         )
         array = convert_to_array(patches, "patches")
         rows = convert_to_rows(array, name="patches")

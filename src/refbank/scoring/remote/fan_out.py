@@ -152,6 +152,7 @@ class FanOut:
             threshold=query.threshold,
             extractor_id=query.extractor_id,
             part_type_id=query.part_type_id,
+            without_removed_rows=query.without_removed_rows,
         )
 
         async def score_rows(

@@ -234,6 +234,7 @@ class RemoteScorer:
             if not is_old and not isinstance(error, NodeUnreachableError):
                 raise
             parameters, chunks = msgspec.structs.asdict(query), [*encode_array(patches)]
+            parameters["without_removed_rows"] = 1 if query.without_removed_rows else None
             if excluded_ids is not None:
                 parameters["excluded_count"] = excluded_ids.size
                 chunks.append(excluded_ids.tobytes())
@@ -349,5 +350,5 @@ class RemoteScorer:
         distances = np.concatenate([result.distances for result in results])
         vector_ids = np.concatenate([result.vector_ids for result in results])
         return ScoreResult(version, digest, distances, vector_ids).finalize(
-            query.top_count, query.threshold
+            query.top_count, query.reported_threshold
         )

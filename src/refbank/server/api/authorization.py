@@ -37,7 +37,12 @@ _FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, 
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 # A scoring token of any role may call these.
 _SCORING_PATHS = frozenset(
-    {SHARD_SCORES_PATH, PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"}
+    {
+        SHARD_SCORES_PATH,
+        PART_TYPE + "/replica/head",
+        PART_TYPE + "/replica/blobs/{digest}",
+        PART_TYPE + "/removed-rows",
+    }
 )
 # All that a scoring-only node may call with its own credential. None changes stored data, except
 # that a head which the cluster has signed and lost records a rollback, and such removals recur.

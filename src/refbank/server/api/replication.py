@@ -14,6 +14,7 @@ from refbank.protocol.credentials import check_replica_right, read_public_key
 from refbank.protocol.heads import read_statement
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.part_type_ids import check_not_retired
+from refbank.protocol.removed_rows import REMOVED_ROWS_RESOURCE, RemovedRowsQuery
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.signatures import SigningKey
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
@@ -23,15 +24,21 @@ from refbank.server.node import Node
 _CONFIRMATION_TIMEOUT_SECONDS = 2.0
 
 
+def _format_subscriber_key(request: web.Request) -> str:
+    return f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
+
+
 class ReplicationApi:
     def __init__(self, node: Node) -> None:
         self._node, self._feed = node, node.head_feed
 
     def list_endpoints(self) -> list[Endpoint]:
         head, blob = PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"
+        removed = f"{PART_TYPE}/{REMOVED_ROWS_RESOURCE}"
         return [
             Endpoint("GET", head, self.wait_for_head, EVERYONE, is_long_lived=True),
             Endpoint("GET", blob, self.send_replica_blob, EVERYONE, is_long_lived=True),
+            Endpoint("GET", removed, self.wait_for_removed_rows, EVERYONE, is_long_lived=True),
         ]
 
     def _find_previous_key(self, request: web.Request) -> SigningKey | None:
@@ -70,12 +77,11 @@ class ReplicationApi:
         name = request.match_info["part_type"]
         part_type = await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
         check_not_retired(part_type)
-        subscriber_key = f"{request[CREDENTIAL_KEY].credential_id}/{request.remote}"
         # At the start of the wait, so that a publication causes no burst of requests to the voters.
         fetch = asyncio.create_task(self._fetch_confirmation(request, query))
         try:
             head = await self._feed.wait_for_head(
-                part_type, query, subscriber_key, self._find_previous_key(request)
+                part_type, query, _format_subscriber_key(request), self._find_previous_key(request)
             )
             confirmation = await fetch
         finally:
@@ -84,6 +90,23 @@ class ReplicationApi:
             keys, statement = self._node.keyring.private_keys, read_statement(head.signed)
             confirmation = sign_confirmation(keys, query.nonce, statement, head.age_seconds)
         return create_json_response(msgspec.structs.replace(head, confirmation=confirmation))
+
+    async def wait_for_removed_rows(self, request: web.Request) -> web.Response:
+        """It needs no right to a replica, since a station that scores on the cluster polls too."""
+        query, name = (
+            parse_parameters(request.query, RemovedRowsQuery),
+            request.match_info["part_type"],
+        )
+        part_type = await self._node.coordinator.find_part_type_by_id(name, query.part_type_id)
+        response = await self._node.removed_rows.wait_for_list(
+            part_type, query, self._find_previous_key(request)
+        )
+        if response.head is not None and request[CREDENTIAL_KEY].role not in ("node", "scorer"):
+            sources = self._feed.list_sources(
+                part_type, query.site, _format_subscriber_key(request)
+            )
+            response = msgspec.structs.replace(response, sources=sources)
+        return create_json_response(response)
 
     async def send_replica_blob(self, request: web.Request) -> web.StreamResponse:
         check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])

@@ -85,7 +85,7 @@ class ScoreApi:
                 if not is_own:
                     return await forward_request(self._node, request, members, body)
                 result = await self._scoring.score_old_version(*arguments)
-        result = result.finalize(query.top_count, query.threshold)
+        result = result.finalize(query.top_count, query.reported_threshold)
         if not is_json:
             headers = result.encode_headers()
             return web.Response(

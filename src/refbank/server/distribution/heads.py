@@ -46,6 +46,13 @@ class HeadFeed:
             self._live_members = now, self._peers.list_admitted(self._catalog.list_members())
         return self._live_members[1]
 
+    def list_sources(
+        self, part_type: PartType, site: str | None, subscriber_key: str
+    ) -> tuple[Source, ...]:
+        live_members, members = self._list_live_members(), self._catalog.list_members()
+        sources = list_sources(live_members, members, part_type, site, subscriber_key)
+        return tuple(Source(member.url, member.site) for member in sources)
+
     async def wait_for_head(
         self,
         part_type: PartType,
@@ -70,16 +77,13 @@ class HeadFeed:
             raise UnavailableError(f"this node has no signed head of part_type={name!r} yet")
         if previous_key is not None:
             signed = sign_head(previous_key, read_statement(signed))
-        sources = list_sources(
-            self._list_live_members(), catalog.list_members(), part_type, query.site, subscriber_key
-        )
         return HeadResponse(
             part_type=part_type,
             version=head.version if head else 0,
             digest=head.digest if head else "",
             signed=signed,
             age_seconds=catalog.get_age_seconds(),
-            sources=tuple(Source(member.url, member.site) for member in sources),
+            sources=self.list_sources(part_type, query.site, subscriber_key),
         )
 
     async def _is_offered(self, archive: Archive, digest: str) -> bool:

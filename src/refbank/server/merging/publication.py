@@ -10,7 +10,7 @@ import logging
 import time
 from dataclasses import replace
 
-from refbank.failpoints import trigger_failpoint
+from refbank.failpoints import trigger_failpoint, wait_at_failpoint
 from refbank.lateness import EXPECTED_BYTES_PER_SECOND
 from refbank.protocol.manifests import Manifest
 from refbank.server.admission.backlog import Backlog
@@ -93,6 +93,7 @@ class Publication:
 
     async def publish_version(self) -> None:
         """Commit one version that lists every contribution acknowledged before the commit."""
+        await wait_at_failpoint(f"merge-{self._name}")
         snapshot = await self._read_snapshot()
         if keys.PENDING + self._name not in snapshot.records:
             return

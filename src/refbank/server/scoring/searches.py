@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from refbank.errors import RefbankError, UnavailableError
+from refbank.scoring.guarded_views import GuardedViews
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, concatenate_patches
 from refbank.server.scoring.fair_queue import Job
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -25,6 +26,7 @@ class SearchJob(Job):
     patches: Vectors
     upper_bounds: Distances | None = None
     excluded_ids: VectorIds | None = None
+    views: GuardedViews | None = None  # if the search ignores removed rows
     top_count: int | None = None
     sufficient_distance: float = 0.0
     deadline: float = math.inf  # by `time.monotonic`
@@ -34,7 +36,7 @@ class SearchJob(Job):
 
     def __post_init__(self) -> None:
         self.patch_count = len(self.patches)
-        is_full = self.top_count is None and self.sufficient_distance == 0
+        is_full = self.top_count is None and self.sufficient_distance == 0 and self.views is None
         if is_full and self.upper_bounds is None and self.excluded_ids is None:
             self.merge_key = tuple(self.indexes)
         mode = self.top_count is None, self.sufficient_distance == 0, self.upper_bounds is None
@@ -45,7 +47,7 @@ def search_jobs(jobs: Sequence[SearchJob], cancellation: Cancellation) -> list[S
     """Several `jobs` have one `merge_key`. No patch's result depends on the other patches."""
     first = jobs[0]
     distances, vector_ids = CPU_BACKEND.search_indexes(
-        first.indexes,
+        first.views.get_views(first.indexes) if first.views else first.indexes,
         concatenate_patches([job.patches for job in jobs]),
         upper_bounds=first.upper_bounds,
         excluded_row_ids=first.excluded_ids,

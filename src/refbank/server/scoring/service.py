@@ -22,6 +22,7 @@ from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
+from refbank.scoring.guarded_views import GuardedViews
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
@@ -95,7 +96,9 @@ class ScoringService:
         placement: Placement,
         host: ShardHost,
         workers: ScoringWorkers,
+        get_views: Callable[[PartType], GuardedViews],
     ) -> None:
+        self._get_views = get_views
         self._coordinator, self._transport, self._host = coordinator, transport, host
         self.placement, self.workers = placement, workers
         self.dispatcher = Dispatcher(math.ceil(workers.thread_count / _WORKERS_PER_READER))
@@ -211,6 +214,7 @@ class ScoringService:
             patches=patches,
             upper_bounds=upper_bounds,
             excluded_ids=excluded_ids,
+            views=self._get_views(part_type) if query.without_removed_rows else None,
             top_count=query.top_count,
             sufficient_distance=query.sufficient_distance,
             deadline=math.inf if options.deadline is None else options.deadline,

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import functools
 import time
 from collections.abc import Callable
 from typing import Any
@@ -11,7 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreResult
@@ -24,13 +25,11 @@ from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
-from refbank.station.inspection.freshness import (
-    check_freshness,
-    check_newer_failure,
-    check_overloaded_pass,
-)
+from refbank.station.inspection.freshness import check_freshness
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OpeningCheck
+from refbank.station.inspection.removal_guard import check_removed_rows
+from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ScoringPath
@@ -39,7 +38,6 @@ from refbank.system.clock import read_uptime_seconds
 
 # How long a new version waits for the station to store its retractions.
 _VERDICT_ADOPTION_SECONDS, _REPLICA_ADOPTION_SECONDS = 0.25, 1.0
-_RETRACTION_CHECK_SECONDS = 2.0
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
 
 
@@ -74,6 +72,7 @@ class Inspector:
     binding: ClusterBinding
     opening_check: OpeningCheck
     heads: HeadTracker
+    removals: RemovalTracker
     calibrator: Calibrator
     known_defects: KnownDefects
     min_patch_count: int | None
@@ -87,32 +86,17 @@ class Inspector:
         above_threshold_only: bool,
         timeout_seconds: float,
     ) -> Verdict:
-        failures: list[ScoreResult] = []  # not returned, because their floor could not be stored
-        overloaded_paths: set[ScoringPath] = set()
-
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
         ) -> Verdict:
             bank = dataclasses.replace(self.bank, scorer=scorer)
             while True:
-                try:
-                    judgment = self._judge_part(
-                        path, bank, part, top_count, above_threshold_only, options
-                    )
-                except OverloadedError:
-                    overloaded_paths.add(path)
-                    raise
+                judgment = self._judge_part(
+                    path, bank, part, top_count, above_threshold_only, options
+                )
                 if judgment is None:
                     continue
                 verdict, result = judgment
-                if verdict.outcome == "fail":
-                    failures.append(result)
-                elif failures:
-                    verdict = check_newer_failure(verdict, failures[-1], self.paths.get_status())
-                elif "cluster" in overloaded_paths:
-                    verdict = check_overloaded_pass(verdict, self.paths.get_status())
-                elif verdict.outcome == "pass" and self.paths.mode == "local":
-                    verdict = self._check_missing_retraction(verdict, part, options)
                 if self.floor.advance_version(
                     result.version, result.digest, options.timeout_seconds
                 ):
@@ -121,7 +105,7 @@ class Inspector:
         options, client = CallOptions("live", time.monotonic() + timeout_seconds), self.bank.client
         try:
             self.opening_check.require_completion(timeout_seconds)
-            self.paths.wait_for_retraction((options.timeout_seconds or 0.0) / 2)
+            self.paths.wait_for_unlisted_retraction((options.timeout_seconds or 0.0) / 2)
             try:
                 return self.paths.run_on_paths(judge_on_path, options)
             except UnavailableError:
@@ -135,28 +119,24 @@ class Inspector:
                     self.binding.check_identity(observed, options.timeout_seconds)
             raise
 
-    def _check_missing_retraction(
-        self, verdict: Verdict, part: NDArray[Any], options: CallOptions
+    def _guard_pass(
+        self,
+        verdict: Verdict,
+        path: ScoringPath,
+        bank: PartTypeClient,
+        part: NDArray[Any],
+        options: CallOptions,
     ) -> Verdict:
-        """While the replica lacks a retraction, refuse a pass that the cluster contradicts."""
-        status = self.paths.get_status()
-        if (verdict.version or 0) >= status.retracted_version:
+        """Refuse a pass that depends on a removed row, or may do so."""
+        version = verdict.version
+        assert version is not None
+        wait_seconds = (options.timeout_seconds or 0.0) / 2
+        if reason := self.removals.describe_missing_list(version, wait_seconds):
+            return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        if (removed_ids := self.removals.get_removed_ids(version)) is None:
             return verdict
-        bank = dataclasses.replace(
-            self.bank,
-            scorer=self.paths.cluster_scorer,
-            timeout_seconds=min(_RETRACTION_CHECK_SECONDS, (options.timeout_seconds or 0.0) / 2),
-        )
-        try:  # A version that is named may be superseded, and then takes long to load.
-            result = bank.score_patches(part, top_count=1)
-            if result.version < status.retracted_version:
-                version = max(status.head_version or 0, status.retracted_version)
-                result = bank.score_patches(part, version=version, top_count=1)
-        except OverloadedError:
-            return check_overloaded_pass(verdict, status)
-        except UnavailableError:  # A replica bridges an outage.
-            return verdict
-        return check_newer_failure(verdict, result, status)
+        may_hold = functools.partial(self.paths.may_hold_removed_rows, path, version)
+        return check_removed_rows(verdict, part, removed_ids, bank, options, may_hold)
 
     def _judge_part(
         self,
@@ -214,6 +194,8 @@ class Inspector:
             )
         ):
             verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
+        if verdict.outcome == "pass":
+            verdict = self._guard_pass(verdict, path, bank, part, options)
         verdict = check_freshness(
             verdict, self.paths.get_status(), time.monotonic(), self.max_seconds_since_confirmation
         )

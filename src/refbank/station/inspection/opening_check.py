@@ -13,6 +13,7 @@ from refbank.protocol.heads import InvalidHeadError
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
+from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.system.clock import read_uptime_seconds
@@ -35,11 +36,13 @@ class OpeningCheck:
         binding: ClusterBinding,
         floor: VersionFloor,
         paths: ScoringPaths,
+        removals: RemovalTracker,
         *,
         trust_stored_version: bool,
     ) -> None:
         self._bank = dataclasses.replace(bank, timeout_seconds=OPEN_TIMEOUT_SECONDS)
         self._binding, self._floor, self._paths = binding, floor, paths
+        self._removals = removals
         self._trusts_stored_version, self._is_complete = trust_stored_version, False
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._run_loop, name="refbank-opening", daemon=True)
@@ -95,6 +98,7 @@ class OpeningCheck:
         except UnavailableError:
             logger.warning("the station trusts its stored version: %s", error)
             self._floor.withdraw_head()
+            self._removals.trust_stored_list()
             self._is_complete = True
 
     def _may_withdraw_head(self) -> bool:

@@ -13,6 +13,7 @@ from refbank.protocol.call_options import CallOptions
 from refbank.protocol.scores import ScoreResult
 from refbank.scoring.scorer import BankScorer
 from refbank.station.inspection.opening_check import OpeningCheck
+from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ReplicaStatus, ScoringMode, ScoringPath
@@ -36,6 +37,7 @@ def wait_until_ready(
     paths: ScoringPaths,
     bank: PartTypeClient,
     opening_check: OpeningCheck,
+    removals: RemovalTracker,
     get_dimension: Callable[[float], int],
     timeout_seconds: float,
 ) -> None:
@@ -43,6 +45,8 @@ def wait_until_ready(
         path_bank = dataclasses.replace(bank, scorer=scorer).limit_timeout(options)
         result = path_bank.score_patches(patch)
         paths.floor.check_storable(result.version, options.timeout_seconds)
+        if reason := removals.describe_missing_list(result.version, options.timeout_seconds or 0.0):
+            raise UnavailableError(reason)
 
     if not timeout_seconds >= 0:
         raise InvalidInputError(f"timeout_seconds={timeout_seconds}; expected at least 0")

@@ -80,6 +80,7 @@ class ClusterScorer:
             part_type_id=query.part_type_id,
             timeout_seconds=None if timeout_seconds is None else round(timeout_seconds, 3),
             fail_fast=options.priority == "live",
+            without_removed_rows=query.without_removed_rows,
         )
 
 
@@ -180,15 +181,18 @@ class ScoringPaths:
         is_loading = self.replica is not None and self.replica.is_loading_from_disk
         return is_loading or self.has_usable_replica()
 
-    def wait_for_retraction(self, timeout_seconds: float) -> None:
-        """Give the replica a moment to load a retraction that it is known to lack."""
+    def wait_for_unlisted_retraction(self, timeout_seconds: float) -> None:
+        """Give the replica a moment to load a retraction that the removal guard does not cover."""
         status = self.get_status()
-        if self.replica and 0 < status.version < status.retracted_version:
-            max_lag_seconds = MAX_LAG_SECONDS if self.mode == "local" else _RETRACTION_LAG_SECONDS
-            deadline = min(
-                time.monotonic() + timeout_seconds, status.retraction_known_at + max_lag_seconds
-            )
-            self.replica.wait_for_version(status.retracted_version, deadline, max_lag_seconds)
+        if self.replica and status.unlisted_retraction and status.version > 0:
+            version, known_at = status.unlisted_retraction
+            deadline = min(time.monotonic() + timeout_seconds, known_at + _RETRACTION_LAG_SECONDS)
+            self.replica.wait_for_version(version, deadline, _RETRACTION_LAG_SECONDS)
+
+    def may_hold_removed_rows(self, path: ScoringPath, version: int) -> bool:
+        """Only a replica can tell without a search. Raises UnavailableError."""
+        scorer = self.replica.get_scorer() if self.replica and path == "local" else None
+        return scorer is None or scorer.holds_removed_rows(version)
 
     def wait_for_known_version(self, version: int, timeout_seconds: float) -> None:
         """Give a replica that is in use a moment for a version that the caller has waited for."""

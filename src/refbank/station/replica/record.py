@@ -14,14 +14,13 @@ from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.clock import read_boot_id, read_uptime_seconds
 
 _RECENT_HEAD_COUNT = 3
-_DISTANT_PAST_SECONDS = -1e9
 
 
 class StoredRecord(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str | None
     part_type: PartType
     confirmed_at: dict[str, float]  # Unix seconds, by manifest digest
-    retraction_known_at: dict[int, float] = {}  # Unix seconds, as RetractionTimes
+    retraction_known_at: dict[int, float] = {}  # by version; only release 0.5.0 wrote any
     # A PC without a battery resumes its clock from the shutdown, so only the uptime proves an age.
     boot_id: str | None = None
     booted_at: float = 0.0  # Unix seconds, by the clock of the other times
@@ -37,27 +36,23 @@ def _convert_to_uptime(record: StoredRecord, unix_seconds: float) -> float | Non
 
 
 class ReplicaRecord:
-    """Times are those of `read_uptime_seconds`. Their mappings are replaced, never changed."""
+    """Times are those of `read_uptime_seconds`. Their mapping is replaced, never changed."""
 
     def __init__(self, path: Path) -> None:
         self.path, self._write_lock = path, threading.Lock()
         self.stored = stored = read_state_file(path, StoredRecord)
         self.confirmation_times: dict[str, float] = {}
-        self.retraction_times: dict[int, float] = {}
         if stored is not None:
             for digest, seconds in stored.confirmed_at.items():
                 if (uptime_seconds := _convert_to_uptime(stored, seconds)) is not None:
                     self.confirmation_times[digest] = uptime_seconds
-            for version, seconds in stored.retraction_known_at.items():
-                uptime_seconds = _convert_to_uptime(stored, seconds)
-                self.retraction_times[version] = uptime_seconds or _DISTANT_PAST_SECONDS
 
     def belongs_to(self, cluster_id: str | None) -> bool:
         return self.stored is not None and self.stored.cluster_id == cluster_id
 
-    def has_unstored_retraction(self) -> bool:
-        stored_times = self.stored.retraction_known_at if self.stored else {}
-        return not self.retraction_times.keys() <= stored_times.keys()
+    def get_missing_retraction_version(self) -> int:
+        """Return the newest retracting version that release 0.5.0 knew the replica to lack."""
+        return max(self.stored.retraction_known_at if self.stored else (), default=0)
 
     def add_confirmation(
         self, digest: str, confirmed_at: float, loaded_digests: Collection[str]
@@ -76,7 +71,6 @@ class ReplicaRecord:
             cluster_id=cluster_id,
             part_type=part_type,
             confirmed_at={key: at + offset for key, at in self.confirmation_times.items()},
-            retraction_known_at={key: at + offset for key, at in self.retraction_times.items()},
             boot_id=read_boot_id(),
             booted_at=offset,
         )

@@ -29,7 +29,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.heads import InvalidHeadError
+from refbank.protocol.heads import InvalidHeadError, read_statement
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.transport import NodeUnreachableError
@@ -42,15 +42,14 @@ from refbank.replication.sharing import (
 from refbank.replication.source import HeadNotice, VersionSource
 from refbank.replication.subscriber import LoadedVersion
 from refbank.replication.threads import run_at_low_priority
+from refbank.scoring.guarded_views import GuardedViews
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.search import KernelCheckError, compile_kernels
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.replica.record import ReplicaRecord
-from refbank.station.replica.retractions import add_notice, find_required_version
 from refbank.station.replica.status import ReplicaStatus
 from refbank.station.replica.subscriber import StationSubscriber
 from refbank.storage.blobs import BlobStore
-from refbank.system.clock import read_uptime_seconds
 from refbank.system.conditions import InterruptibleCondition
 from refbank.system.files import create_directory
 from refbank.system.memory import release_free_memory
@@ -112,11 +111,12 @@ class StationReplica:
         part_type: str,
         create_source: Callable[[BlobStore], VersionSource],
         binding: ClusterBinding,
+        views: GuardedViews,
         thread_count: int,
         max_memory_bytes: float | None,
     ) -> None:
         """Start to load the stored version. Nothing is served or fetched before `start`."""
-        self._part_type, self._binding = part_type, binding
+        self._part_type, self._binding, self._views = part_type, binding, views
         self._thread_count, blobs = thread_count, BlobStore(directory / "blobs")
         self._registry = HostRegistry(find_sharing_directory(), part_type, blobs.directory)
         self._source = create_source(blobs)
@@ -125,6 +125,7 @@ class StationReplica:
         )
         self._record = ReplicaRecord(directory / "record")
         self.has_stored_version = self.is_loading_from_disk = self._record.stored is not None
+        self.missing_retraction_version = self._record.get_missing_retraction_version()
         self._is_reading_head = self._is_online = False
         self._is_refused = False  # Nodes have refused a poll, and the versions are still loaded.
         self._loaded_digests: list[str] = []
@@ -165,8 +166,6 @@ class StationReplica:
         if (residency := self._subscriber.get_residency()) != self._status.residency:
             self._set_status(residency=residency)
         status = self._status
-        if required := find_required_version(self._record.retraction_times, read_uptime_seconds()):
-            status = dataclasses.replace(status, required_version=required)
         return status if self.get_scorer() else dataclasses.replace(status, version=0)
 
     def get_manifest(self) -> Manifest | None:
@@ -219,7 +218,7 @@ class StationReplica:
 
     async def _follow_forever(self) -> None:
         """The head is polled whatever a disk does."""
-        await gather_or_cancel([self._watch_retractions(), self._maintain_replica()])
+        await gather_or_cancel([self._watch_heads(), self._maintain_replica()])
 
     async def _register_replica(self) -> None:
         await asyncio.to_thread(self._registry.register_replica)
@@ -257,7 +256,7 @@ class StationReplica:
             ]
         )
 
-    async def _watch_retractions(self) -> None:
+    async def _watch_heads(self) -> None:
         """Read the head while an update, which may hang, keeps `_follow_head` from doing so."""
         while True:
             await asyncio.sleep(_POLL_SECONDS)
@@ -294,15 +293,11 @@ class StationReplica:
         return notice
 
     def _record_retraction(self, notice: HeadNotice) -> None:
-        stored_version = served.version if (served := self._subscriber.served) else 0
-        version, now = self._status.version or stored_version, read_uptime_seconds()
-        self._record.retraction_times = add_notice(
-            self._record.retraction_times, notice, version, now
-        )
-        if (notice.retracted_version or 0) > self._status.retracted_version:
-            self._set_status(
-                retracted_version=notice.retracted_version, retraction_known_at=time.monotonic()
-            )
+        """It matters only while the cluster offers no list of removed rows."""
+        if notice.signed and read_statement(notice.signed).removal_revision is not None:
+            self._set_status(unlisted_retraction=None)
+        elif (version := notice.retracted_version or 0) > self._status.unlisted_version:
+            self._set_status(unlisted_retraction=(version, time.monotonic()))
 
     async def _follow_heads(self) -> None:
         while True:
@@ -338,7 +333,7 @@ class StationReplica:
         assert record is not None
         subscriber, listener = self._subscriber, self._listener.result()
         manifest = loaded.manifest
-        scorer = LocalScorer(subscriber, record.part_type, self._thread_count)
+        scorer = LocalScorer(subscriber, record.part_type, self._thread_count, self._views)
         trigger_failpoint("replica-before-save")
         await subscriber.stage_version(loaded)
         trigger_failpoint("replica-after-save")
@@ -356,9 +351,9 @@ class StationReplica:
         listener.announce_version(manifest.version)
 
     async def _discard_versions(self) -> None:
-        self._scorer, self._is_refused, self._record.retraction_times = None, False, {}
+        self._scorer, self._is_refused = None, False
         had_version = self._status.version > 0
-        self._set_status(version=0, head_version=None, behind_since=None, retracted_version=0)
+        self._set_status(version=0, head_version=None, behind_since=None, unlisted_retraction=None)
         await self._subscriber.discard_versions()
         trigger_failpoint("replica-after-discard")
         if had_version:
@@ -415,9 +410,6 @@ class StationReplica:
         self._record_retraction(notice)
         if record is None or record.part_type != notice.part_type:
             await asyncio.to_thread(self._record.write_owner, cluster_id, notice.part_type)
-        if self._record.has_unstored_retraction():
-            with contextlib.suppress(OSError):  # A restart must not extend the time limit.
-                await asyncio.to_thread(self._record.write_times)
 
     def _record_confirmation(self, digest: str, confirmed_at: float) -> None:
         loaded_digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]

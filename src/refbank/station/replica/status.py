@@ -12,7 +12,7 @@ from refbank.search import Residency
 ScoringMode = Literal["auto", "local", "cluster"]
 ScoringPath = Literal["local", "cluster"]
 
-# A replica whose updates fail for this long, although nodes answer, may hide a retraction.
+# A replica whose updates fail for this long, although nodes answer, is stuck.
 MAX_FAILING_SECONDS = 60.0
 MAX_LOADING_SECONDS = 900.0  # an update that takes longer without an error counts as stuck
 MAX_POLL_FAILURE_SECONDS = 900.0  # after which no part passes
@@ -28,15 +28,19 @@ class ReplicaStatus:
     error: Exception | None = None  # of the last attempt to follow the head
     is_blocked: bool = False  # `error` lasts until someone changes the credential or this PC
     failing_since: float | None = None  # nodes announce a version that cannot be loaded
-    required_version: int = 0  # no part passes on a lower one, which lacks an overdue retraction
-    retracted_version: int = 0  # the newest that is known to apply a retraction
-    retraction_known_at: float = 0.0  # when the station learned of `retracted_version`
+    # While the cluster has a node of release 0.5.0, and so offers no list of removed rows: the
+    # newest version that is known to apply a removal, and when the station learned of it.
+    unlisted_retraction: tuple[int, float] | None = None
     polled_at: float = math.inf  # when a poll last gave a verified head, or found no node with one
     # The first and the last time since a verified head that one failed verification, and why.
     invalid_heads: tuple[float, float, str] | None = None
     residency: Residency | None = None
     # The first failure's time and the last message of each background step that keeps failing.
     background_errors: Mapping[str, tuple[float, str]] = field(default_factory=dict)
+
+    @property
+    def unlisted_version(self) -> int:
+        return self.unlisted_retraction[0] if self.unlisted_retraction else 0
 
     def has_failed(self, now: float) -> bool:
         """Return whether updates fail persistently, although nodes answer."""
@@ -91,13 +95,13 @@ def select_paths(
     mode: ScoringMode, status: ReplicaStatus, floor_version: int, now: float
 ) -> PathChoice:
     """A verdict from the cluster can raise the floor above the replica, which then cannot bridge
-    an outage. So "auto" stays on a usable replica unless that lacks a retraction or has stopped
-    following the head."""
+    an outage. So "auto" stays on a usable replica unless that lacks a retraction which the removal
+    guard does not cover, or has stopped following the head."""
     if status.version < max(floor_version, 1):
         paths: tuple[ScoringPath, ...] = ("local",) if mode == "local" else ("cluster", "local")
         return PathChoice(paths, status.describe_lag(floor_version))
-    if status.version < (version := max(status.required_version, status.retracted_version)):
-        reason = f"the replica lacks the retraction of version={version}"
+    if status.version < status.unlisted_version:
+        reason = f"the replica lacks the retraction of version={status.unlisted_version}"
         return PathChoice(("local",) if mode == "local" else ("cluster", "local"), reason)
     if status.failing_since is None:
         if mode == "auto" and status.residency not in (None, "rows"):  # The disk may fail.

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import logging
 import os
-import re
 import sys
 import threading
 import time
@@ -17,6 +16,7 @@ import numpy as np
 from refbank.client.sync_client import Client
 from refbank.errors import RefbankError
 from refbank.station import Station
+from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
 from refbank.station.replica import stored_codes
 from refbank.station.replica.status import ScoringMode
 from refbank.testing.faults.part_types import COLOCATED
@@ -78,7 +78,7 @@ def _inspect_part(
             vector_ids=events.pack_array(verdict.vector_ids),
             top_count=top_count,
         )
-    failure = re.match(r"the part fails on version=(\d+)", verdict.reason or "")
+    reason = verdict.reason or ""
     return events.Verdict(
         part_type=station.part_type,
         station_id=station.station_id,
@@ -90,8 +90,9 @@ def _inspect_part(
         threshold=verdict.threshold,
         scoring=verdict.scoring,
         seconds_since_confirmation=verdict.seconds_since_confirmation,
-        is_unlike_calibration=has_defect and "unlike the calibration" in (verdict.reason or ""),
-        failing_version=int(failure[1]) if failure else None,
+        is_unlike_calibration=has_defect and "unlike the calibration" in reason,
+        needs_removed_rows=reason.startswith(REFUSAL_PREFIX),
+        lacks_removed_rows="no node has sent their list" in reason,
     )
 
 

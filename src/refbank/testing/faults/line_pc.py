@@ -202,10 +202,21 @@ class LinePc:
             station.expect_judgment(version)
 
     @contextlib.contextmanager
+    def allow_disconnection(self) -> Iterator[None]:
+        """Meanwhile, a station need not learn of a removal."""
+        started_at = time.monotonic()
+        try:
+            yield
+        finally:
+            self.testbed.history.record_event(
+                events.LineOutage(part_type=COLOCATED.name, started_at=started_at)
+            )
+
+    @contextlib.contextmanager
     def cut_off(self) -> Iterator[None]:
         """Drop the PC's packets. Without a private network, pause every node instead."""
         testbed = self.testbed
-        with contextlib.ExitStack() as stack:
+        with self.allow_disconnection(), contextlib.ExitStack() as stack:
             if testbed.network is not None:
                 network = stack.enter_context(open_network(testbed))
                 separate_hosts(network, [HOST_NAME], list_hosts(testbed.nodes))
@@ -216,18 +227,10 @@ class LinePc:
                     stack.callback(testbed.cluster.resume_node, index)
             yield
 
-    @contextlib.contextmanager
     def inject_disk_fault(
         self, fault: Callable[[list[Disk]], contextlib.AbstractContextManager[object]]
-    ) -> Iterator[None]:
-        started_at = time.monotonic()
-        try:
-            with fault([self.testbed.disks[self.disk_directory]]):
-                yield
-        finally:
-            self.testbed.history.record_event(
-                events.LineDiskFault(part_type=COLOCATED.name, started_at=started_at)
-            )
+    ) -> contextlib.AbstractContextManager[object]:
+        return fault([self.testbed.disks[self.disk_directory]])
 
     def expect_offline_restart(self, stations: Sequence[LineStation]) -> None:
         """Restart the stations without a network. Each judges parts on the version on its disk."""

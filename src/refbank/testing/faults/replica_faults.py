@@ -18,6 +18,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
+from refbank.failpoints import hold_failpoint
 from refbank.protocol.manifests import Manifest
 from refbank.testing.faults import audit, targets, wrong_bytes
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS
@@ -29,6 +30,7 @@ from refbank.testing.faults.membership_faults import add_plant_nodes
 from refbank.testing.faults.part_types import COLOCATED
 from refbank.testing.faults.sandbox import run_command
 from refbank.testing.faults.testbed import FaultTestbed
+from refbank.testing.history.guard_checks import MAX_GUARD_SECONDS
 
 Fault = Callable[[FaultTestbed], None]
 
@@ -161,31 +163,57 @@ def kill_all_under_line(testbed: FaultTestbed) -> None:
         testbed.start_nodes(testbed.nodes)
 
 
+def _publish_defect(line: LinePc) -> str:
+    """Return the contribution's ID, once all stations have a version that covers the defect."""
+    client = line.testbed.client
+    receipt = client.submit_contribution(
+        COLOCATED.name,
+        DEFECT,
+        station_id=f"defect-{uuid.uuid4().hex[:8]}",
+        sequence=1,
+        skip_review=True,
+        timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
+    )
+    client.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
+    line.expect_catching_up()
+    return receipt.contribution_id
+
+
+def _retract_defect(testbed: FaultTestbed, contribution_id: str) -> None:
+    testbed.client.retract_contribution(
+        COLOCATED.name,
+        contribution_id,
+        reason="fault test",
+        timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
+    )
+
+
 def retract_while_line_is_cut_off(testbed: FaultTestbed) -> None:
     """The checker requires that the verdicts meanwhile admit the age of their version."""
-    client, timeout_seconds = testbed.client, LIVENESS_TIMEOUT_SECONDS
     with run_line_pc(testbed) as line, audit.require_success("P5", "retracting a defect"):
-        receipt = client.submit_contribution(
-            COLOCATED.name,
-            DEFECT,
-            station_id=f"defect-{uuid.uuid4().hex[:8]}",
-            sequence=1,
-            skip_review=True,
-            timeout_seconds=timeout_seconds,
-        )
-        client.wait_until_published(receipt, timeout_seconds)
-        line.expect_catching_up()
+        contribution_id = _publish_defect(line)
         with line.cut_off():
-            client.retract_contribution(
-                COLOCATED.name,
-                receipt.contribution_id,
-                reason="fault test",
-                timeout_seconds=timeout_seconds,
+            _retract_defect(testbed, contribution_id)
+            testbed.client.wait_until_retracted(
+                COLOCATED.name, contribution_id, LIVENESS_TIMEOUT_SECONDS
             )
-            client.wait_until_retracted(COLOCATED.name, receipt.contribution_id, timeout_seconds)
             time.sleep(_OUTAGE_SECONDS)
             for station in line.replica_stations:
                 station.expect_judgment()
+
+
+def retract_while_merges_wait(testbed: FaultTestbed) -> None:
+    """The checker requires that the removal guard stops the defect, also after a restart."""
+    with run_line_pc(testbed) as line, audit.require_success("P5", "retracting a defect"):
+        contribution_id = _publish_defect(line)
+        with hold_failpoint(testbed.failpoint_directory, f"merge-{COLOCATED.name}"):
+            _retract_defect(testbed, contribution_id)
+            time.sleep(3 * MAX_GUARD_SECONDS)
+            line.kill_stations()
+            line.start_stations()
+            for station in line.stations:
+                station.expect_judgment()
+            time.sleep(MAX_GUARD_SECONDS)
 
 
 def switch_scoring_modes(testbed: FaultTestbed) -> None:
@@ -392,7 +420,7 @@ def restore_cluster_under_line(testbed: FaultTestbed) -> None:
 
 
 def _run_under_line(fault: Fault, testbed: FaultTestbed) -> None:
-    with run_line_pc(testbed):
+    with run_line_pc(testbed) as line, line.allow_disconnection():
         fault(testbed)
         testbed.expect_recovery()
 

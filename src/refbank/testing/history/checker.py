@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 from refbank.testing.history import (
     geometry_checks,
+    guard_checks,
     ledger_checks,
     outage_checks,
     refusal_checks,
@@ -135,6 +136,7 @@ def check_history(
             *version_checks.check_monotonicity(history),
             *restore_checks.check_restores(history),
             *verdict_checks.check_verdicts(history),
+            *guard_checks.check_removal_guard(history, quorum_changes),
             *refusal_checks.check_refusals(history),
             *review_checks.check_false_holds(history),
             *_check_outages(part_type_events, report),

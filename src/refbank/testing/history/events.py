@@ -160,7 +160,8 @@ class Verdict(_Event, frozen=True, kw_only=True):
     scoring: str | None = None
     seconds_since_confirmation: float | None = None
     is_unlike_calibration: bool = False  # The load made the part so, and `reason` says so.
-    failing_version: int | None = None  # a newer one on which `reason` says that the part fails
+    needs_removed_rows: bool = False  # `reason` says that it passes only because of those.
+    lacks_removed_rows: bool = False  # `reason` says that no node has sent their list.
 
 
 class HeldOutParts(_Event, frozen=True, kw_only=True):
@@ -175,8 +176,8 @@ class HeldOutParts(_Event, frozen=True, kw_only=True):
     patch_counts: tuple[int, ...] = ()  # If set, each part repeats its patches up to its count.
 
 
-class LineDiskFault(_Event, frozen=True, kw_only=True):
-    """Since `started_at`, the test has made writes to the stations' disk fail or hang."""
+class LineOutage(_Event, frozen=True, kw_only=True):
+    """Since `started_at`, the test may have kept the stations from the cluster."""
 
     part_type: str
     started_at: float
@@ -297,7 +298,7 @@ PartTypeEvent = (
     | Score
     | Verdict
     | HeldOutParts
-    | LineDiskFault
+    | LineOutage
     | ReplicaLoss
     | Refusal
     | ManifestRead

@@ -128,26 +128,6 @@ def _check_confirmations(
                 )
 
 
-def _check_failing_versions(
-    history: PartTypeHistory, verdicts: Sequence[Verdict]
-) -> Iterator[Violation]:
-    """A part that is refused for its score on a newer version exceeds the threshold there."""
-    for verdict in verdicts:
-        if (version := verdict.failing_version) is None or verdict.score is None:
-            continue
-        if version > verdict.score.version and version in history.snapshots:
-            try:
-                rows = history.build_bank(history.snapshots[version]).rows
-            except InconsistentSnapshotError:  # The checks of P1 report it.
-                continue
-            score = compute_nearest_distances(unpack_array(verdict.score.patches), rows).max()
-            if score * (1 + RELATIVE_TOLERANCE) > (verdict.threshold or 0.0):
-                continue
-        yield Violation(
-            "P5", f"{describe_verdict(verdict)} lost a part that version={version} covers"
-        )
-
-
 def _check_availability(
     verdicts: Sequence[Verdict], losses: Sequence[ReplicaLoss]
 ) -> Iterator[Violation]:
@@ -155,7 +135,8 @@ def _check_availability(
     paths: dict[tuple[str, int], str | None] = {}
     for verdict in verdicts:
         key = verdict.station_id, verdict.process_id
-        is_rejected = verdict.is_unlike_calibration or verdict.failing_version is not None
+        is_guarded = verdict.needs_removed_rows or verdict.lacks_removed_rows
+        is_rejected = verdict.is_unlike_calibration or is_guarded  # Other checks justify these.
         if verdict.outcome != "not_inspected" or (is_rejected and verdict.score):
             paths[key] = verdict.scoring
         elif paths.get(key) == "local" and not any(
@@ -174,7 +155,6 @@ def check_verdicts(history: PartTypeHistory) -> Iterator[Violation]:
         yield from version_checks.check_monotonicity(PartTypeHistory(scores))
         yield from _check_results(history, verdicts)
         yield from _check_confirmations(history, verdicts)
-        yield from _check_failing_versions(history, verdicts)
         yield from _check_availability(verdicts, history.list_events(ReplicaLoss))
 
 

@@ -1,0 +1,107 @@
+"""Reads the vector IDs of a part type's acknowledged removals from its ledger."""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from refbank.banks.contributions import ContributionTable
+from refbank.banks.history import History
+from refbank.banks.store import PartTypeStore, read_ledger_chunk
+from refbank.errors import UnavailableError
+from refbank.protocol.id_ranges import IdRanges
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.removed_rows import RemovalPosition, RemovedRowsStatement
+from refbank.replication.removed_row_list import RemovedRowList
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_epoch_lineage, decode_head, decode_identity
+from refbank.server.ledger.tail import Tail
+
+
+def _convert_to_ranges(table: ContributionTable) -> IdRanges:
+    return IdRanges.from_ranges(
+        table["first_vector_id"], table["first_vector_id"] + table["row_count"]
+    )
+
+
+def _list_retracted_ids(history: History) -> IdRanges:
+    """Include the IDs that a restore has skipped: a station may hold lost removals of those."""
+    table = history.get_table()
+    stops = table["first_vector_id"] + table["row_count"]
+    skipped = IdRanges.from_ranges(np.append(0, stops)[:-1], table["first_vector_id"])
+    return _convert_to_ranges(table[table["retracted_version"] > 0]) | skipped
+
+
+def _list_withdrawn_ids(history: History, withdrawals: Sequence[Withdrawal]) -> IdRanges:
+    """Omit the contributions that no version lists: their merge applies their removals."""
+    ids = [np.empty(0, np.int64)]
+    indices = history.find_indices([item.contribution_id for item in withdrawals])
+    table = history.get_table()
+    for index, item in zip(indices, withdrawals, strict=True):
+        if index >= 0:
+            rows = np.array(item.row_indices, np.int64)
+            ids.append(table["first_vector_id"][index] + rows[rows < table["row_count"][index]])
+    return IdRanges.from_ids(np.concatenate(ids))
+
+
+def _list_merged_ids(store: PartTypeStore, after_version: int) -> IdRanges:
+    """Return all retracted IDs, and those that the versions after `after_version` withdraw."""
+    history, withdrawals = store.history, list[Withdrawal]()
+    for version in history.list_removal_versions(after_version, history.retracted_version):
+        for item in history.list_versions(version - 1, version):
+            withdrawals += read_ledger_chunk(store.blobs, item.ledger).withdrawals
+    return _list_retracted_ids(history) | _list_withdrawn_ids(history, withdrawals)
+
+
+async def read_removed_rows(
+    archive: Archive, known: RemovedRowList
+) -> tuple[RemovedRowsStatement, IdRanges]:
+    """Return the removals up to some committed position, which may lag behind the catalog's.
+
+    It needs no quorum, since a station passes no part while it lacks the list of a known head. It
+    reads only the ledger chunks that are newer than `known`.
+    """
+    name, history = archive.name, archive.store.history
+    marker_key = keys.REMOVAL_MARKERS + name
+    snapshot = await archive.coordinator.store.read_cached(
+        [
+            keys.IDENTITY,
+            keys.EPOCH,
+            keys.EPOCH_NONCE,
+            keys.HEADS + name,
+            marker_key,
+            keys.format_retraction_key(name, ""),
+            keys.format_withdrawal_prefix(name),
+        ]
+    )
+    await archive.catch_up(head := decode_head(snapshot.records, name))
+    position = RemovalPosition(
+        cluster_id=get_cluster_id(decode_identity(snapshot.records)),
+        part_type_id=archive.part_type_id,
+        epoch=decode_epoch_lineage(snapshot.records)[-1],
+        revision=snapshot.get_revision(marker_key),
+        retracted_version=(head and head.retracted_version) or 0,
+    )
+    base, after_version = IdRanges(), 0
+    if (own := known.position) and own.lineage == position.lineage and own.is_reached_by(position):
+        base, after_version = known.signed_ranges, own.retracted_version
+
+    def resolve_removals() -> tuple[RemovedRowsStatement, IdRanges]:
+        discard_count, tail = history.discard_count, Tail.decode(snapshot.records, name)
+        unmerged = _convert_to_ranges(history.find_rows(list(tail.retracted_ids)))
+        unmerged |= _list_withdrawn_ids(history, tail.withdrawals)
+        ranges = base | _list_merged_ids(archive.store, after_version) | unmerged
+        has_head = head is None or history.get_manifest_digest(head.version) == head.digest
+        if not has_head or discard_count != history.discard_count:
+            raise UnavailableError(f"the history of part_type={name!r} has lost versions")
+        # The history may be ahead of the snapshot, so its version is read after its rows.
+        clean_version = None if unmerged else history.retracted_version
+        statement = RemovedRowsStatement(
+            position=position, digest=ranges.digest, clean_version=clean_version
+        )
+        return statement, ranges
+
+    return await archive.fetcher.read_locally(resolve_removals)

@@ -17,7 +17,6 @@ from refbank.deployment.surviving_stores import request_snapshot
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
 from refbank.server.config import read_node_config
-from refbank.server.etcd.offline_store import read_own_snapshot
 from refbank.storage.metadata import TransactionResult
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -158,36 +157,6 @@ def test_a_survivor_without_a_leader_is_read_through_its_etcd_member(tmp_path):
         transport.request_json.side_effect = errors.NotFoundError("no endpoint matches")
         snapshot = asyncio.run(request_snapshot(config, transport, config.members[2]))
         assert keys.MEMBERS in snapshot.records
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the rejection is lost"),
-    reason="release 0.4.0 serves no store without a quorum, and erases it when it catches up",
-)
-def test_recovery_keeps_the_rejection_of_a_restarted_survivor_of_release_0_4(
-    tmp_path, create_rows, monkeypatch
-):
-    def count_starts():
-        return cluster.get_log_path(2).read_text().count("kernels are compiled")
-
-    with LocalCluster(tmp_path, 3, "etcd") as cluster:
-        client, limit = cluster.create_client(), {"timeout_seconds": 240}
-        create_bank(client, create_rows)
-        contribution_id = hold_upload(client, 1000 * create_rows(100, 1), "s1")
-        cluster.stop_node(0)
-        client.reject_contribution("door", contribution_id, **limit)
-        cluster.stop_node(1)
-        cluster.stop_node(2)
-        start_count = count_starts()
-        cluster.start_node(2)
-        wait_until(lambda: count_starts() > start_count, **limit)
-        # Release 0.4.0 lacks this endpoint.
-        monkeypatch.setattr(surviving_stores, "STORE_SNAPSHOT_PATH", "/internal/absent")
-        config = read_node_config(cluster.get_config_path(0))
-        asyncio.run(recovery.recover_cluster(config, []))
-        records = asyncio.run(read_own_snapshot(config)).records
-    assert keys.format_rejected_key("door", contribution_id) in records, "the rejection is lost"
 
 
 def test_recovery_keeps_its_own_withdrawal_that_a_newer_store_lacks(

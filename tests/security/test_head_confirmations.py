@@ -32,12 +32,7 @@ async def request_head(cluster, path, query, min_version):
         "replayed",
         "forwarded",
         "earlier release",
-        pytest.param(
-            "earlier release and token",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a node of 0.4.0 answers alike"
-            ),
-        ),
+        "earlier release and token",
     ],
 )
 async def test_withheld_version_leaves_the_old_head_unconfirmed(

@@ -106,7 +106,7 @@ def test_scoring_node_gets_the_signature_for_a_catalog_that_it_already_has(open_
 def test_scoring_node_reports_only_its_descendants(tmp_path):
     def create_state(member):
         fields = dict.fromkeys(NodeState.__struct_fields__, 1)
-        fields |= {"loaded": {}, "loading": {}, "shard_limits": {}}
+        fields |= {"feature_level": 2, "loaded": {}, "loading": {}, "shard_limits": {}}
         return NodeState(**fields | {"node_id": member.node_id})
 
     members = [STORAGE, *SCORERS]

@@ -7,7 +7,7 @@ import pytest
 
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, NodeState, Peers
 
@@ -28,6 +28,7 @@ def create_state(member, boot_id="first"):
             "loaded": {},
             "shard_limits": {},
             "loading": {},
+            "feature_level": FEATURE_LEVEL,
         }
     )
 
@@ -52,6 +53,15 @@ def test_state_of_a_spare_does_not_count_once_the_catalog_assigns_it_a_role(peer
     receive_heartbeat(peers, state)
     assert peers.get_state(msgspec.structs.replace(SCORER, scoring=False)) == state
     assert peers.list_admitted([SCORER, msgspec.structs.replace(SCORER, group="main")]) == []
+
+
+@pytest.mark.parametrize(("feature_level", "is_supported"), [(0, False), (1, False), (2, True)])
+def test_a_node_before_release_0_5_counts_as_down(peers, feature_level, is_supported):
+    receive_heartbeat(
+        peers, msgspec.structs.replace(create_state(SCORER), feature_level=feature_level)
+    )
+    assert peers.list_admitted([SCORER]) == [SCORER] * is_supported
+    assert peers.list_unsupported_ids() == [SCORER.node_id] * (not is_supported)
 
 
 def test_call_is_abandoned_when_a_live_peer_has_restarted(peers):

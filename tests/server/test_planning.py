@@ -5,7 +5,7 @@ import msgspec
 import pytest
 
 from refbank.protocol.messages import Member, PartType, PartTypeSettings
-from refbank.server.scoring.planning import Demand, Host, plan_placement
+from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand, Host, plan_placement
 
 GIB = 2**30
 
@@ -78,7 +78,7 @@ def test_fleet_fits_its_memory_and_busy_part_types_get_more_replicas():
 
 def test_every_part_type_gets_one_replica_before_any_gets_two():
     demands = [create_demand(f"p{index}", 3.0) for index in range(6)]
-    plan = plan_placement(create_hosts(2, memory_bytes=6 * GIB), demands)
+    plan = plan_placement(create_hosts(2, memory_bytes=int(6 * GIB / MAX_DISK_OVERCOMMIT)), demands)
     assert [count_replicas(assignment) for assignment in plan.values()] == [1] * 6
 
 
@@ -144,7 +144,6 @@ def create_disk_hosts(count, plan=None):
     return [
         replace(
             host,
-            reads_rows_from_disk=True,
             loaded_counts={name: 4 for name in plan or () if host.member in plan[name]},
         )
         for host in create_hosts(count, int(0.7 * 32 * GIB), 8)
@@ -164,12 +163,6 @@ def test_fleet_fits_with_rows_on_disk_and_a_lost_node_moves_only_its_replicas(no
         assert list(assignment.values()) == [(0, 1, 2, 3)] * 2
         assert plan[name].keys() - {lost.member} <= assignment.keys()
     assert plan_placement(create_disk_hosts(node_count - 1, later_plan), demands) == later_plan
-
-
-def test_nodes_plan_without_the_disk_while_one_is_of_the_previous_release():
-    demands, hosts = [create_demand(f"p{index}") for index in range(30)], create_disk_hosts(4)
-    old_hosts = [replace(host, reads_rows_from_disk=False) for host in hosts]
-    assert plan_placement([old_hosts[0], *hosts[1:]], demands) == plan_placement(old_hosts, demands)
 
 
 @pytest.mark.parametrize("node_count", [4, 6, 8])

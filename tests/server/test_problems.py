@@ -16,6 +16,7 @@ from refbank.protocol.messages import (
 from refbank.server.api.authorization import filter_status
 from refbank.server.problems import (
     create_missing_report_problem,
+    create_old_release_problem,
     list_late_publications,
     list_problems,
 )
@@ -62,6 +63,12 @@ def test_problems_follow_from_the_nodes(state, expected):
 def test_a_problem_that_several_nodes_report_is_listed_once():
     reported = [Problem("k", "door", "first"), Problem("k", "door", "x"), Problem("k", "lid", "y")]
     assert list_problems(create_status(), reported) == (reported[0], reported[2])
+
+
+def test_the_status_says_why_a_node_of_an_old_release_is_down():
+    problems = list_problems(create_status(down=["b0"]), [create_old_release_problem("b0")])
+    (message,) = [problem.message for problem in problems if problem.kind == "node_down"]
+    assert "release before 0.5.0" in message
 
 
 def test_a_majority_problem_names_the_missing_nodes():

@@ -24,7 +24,6 @@ from refbank.errors import (
 )
 from refbank.protocol.confirmations import verify_confirmation
 from refbank.protocol.connection import Connection, format_path
-from refbank.protocol.credentials import has_scoring_urls
 from refbank.protocol.failover import select_error
 from refbank.protocol.heads import InvalidHeadError, read_head_key, read_statement, verify_head
 from refbank.protocol.identity import get_cluster_id
@@ -69,15 +68,12 @@ class _Answer(NamedTuple):
 
 
 def _verify_age(token: str, nonce: str, head: HeadResponse) -> float:
-    """A plant's node could withhold versions, and claim that its old head is current.
-
-    That head may predate release 0.5.0, but a token that names scoring-only nodes does not.
-    """
+    """A plant's node could withhold versions, and claim that its old head is current."""
     statement, confirmation = read_statement(head.signed), head.confirmation
     age_seconds = math.inf if head.age_seconds is None else head.age_seconds
     if confirmation and verify_confirmation(read_head_key(token), nonce, statement, confirmation):
         return max(age_seconds, confirmation.age_seconds)
-    return math.inf if statement.needs_confirmation or has_scoring_urls(token) else age_seconds
+    return math.inf
 
 
 class ClusterVersionSource:
@@ -187,12 +183,8 @@ class ClusterVersionSource:
             answered_at = min(sent_at + (0 if has_changed else wait_seconds), read_uptime_seconds())
             self._verify_head(url, public_key, head)
             return _Answer(url, head, answered_at, _verify_age(self._connection.token, nonce, head))
-        except NotFoundError as error:
-            if "no endpoint matches" not in str(error):
-                raise
-            failure: RefbankError = UnavailableError(f"{url} runs a release without replicas")
         except ValueError as error:
-            failure = InvalidHeadError(f"{url} sent an invalid head: {error}")
+            failure: RefbankError = InvalidHeadError(f"{url} sent an invalid head: {error}")
         except UnavailableError as error:
             failure = error
         self._record_failure(url, failure)

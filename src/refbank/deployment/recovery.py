@@ -38,6 +38,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
 from refbank.server.cluster.catalog import (
     CATALOG_FILE_NAME,
+    MIN_FEATURE_LEVEL,
     Catalog,
     CatalogUpdate,
     Head,
@@ -125,6 +126,7 @@ class _Recovery:
             core_count=1,
             shard_memory_bytes=0,
             loaded={},
+            feature_level=MIN_FEATURE_LEVEL,  # It does not say which release the node will run.
         )
         self._peers = Peers(config.member, self._catalog, transport, lambda: self._node_state)
         self._store = OfflineStore(config, work_directory)

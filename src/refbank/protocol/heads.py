@@ -33,7 +33,7 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     digest: str  # of the manifest; empty before the first version
     # The newest version that applied a retraction, or 0. None if unknown, as for release 0.3.0.
     retracted_version: int | None = None
-    # Its age counts only with a HeadConfirmation, which releases before 0.5.0 do not send.
+    # Without it, a station of release 0.5.0 accepts the head's age without a HeadConfirmation.
     needs_confirmation: bool = False
     # Each recovery draws a new one, and each restore a new cluster ID. Compare it only for
     # equality. None until every node of the cluster runs release 0.6.0.

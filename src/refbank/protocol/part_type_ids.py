@@ -95,11 +95,6 @@ def is_lost_id(part_type: PartType, part_type_id: str) -> bool:
     return part_type_id != current_id and not is_earlier
 
 
-def encode_part_type_id(name: str, part_type_id: str) -> str | None:
-    """Omit a first ID from a request, since nodes of release 0.3.0 refuse the parameter."""
-    return None if part_type_id == name else part_type_id
-
-
 def create_replacement_error(part_type: PartType, part_type_id: str | None) -> NotFoundError:
     name, current_id = part_type.name, part_type.part_type_id
     if part_type_id is None:

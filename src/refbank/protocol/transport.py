@@ -329,7 +329,7 @@ class Transport:
             if observed is None:
                 raise ForeignNodeError(
                     f"{url} answered without the header {CLUSTER_HEADER}: a proxy removes it, or "
-                    "the server is no node of release 0.3.0 or later"
+                    "the server is no refbank node of a supported release"
                 )
             try:
                 self._guard.check_node(url, observed)

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, Problem
 from refbank.quorum import compute_majority
 from refbank.server.admission.backlog_limits import MAX_BACKLOG_AGE_SECONDS
-from refbank.server.cluster.orphan_markers import may_hold_orphans, may_need_upgrade
+from refbank.server.cluster.orphan_markers import may_hold_orphans
 from refbank.server.cluster.peers import NodeState
 from refbank.storage.metadata import Record
 
@@ -96,14 +96,18 @@ def list_unreachable_orphans(
     member: Member, state: NodeState | None, records: Mapping[str, Record]
 ) -> Iterator[Problem]:
     """`state` is None if `member` is down. `records` has EPOCH and ORPHAN_MARKERS."""
-    is_searched = state is not None and state.can_write and not may_need_upgrade(state)
+    is_searched = state is not None and state.can_write
     if member.group and not is_searched and may_hold_orphans(records, member.node_id):
-        action = "upgrade it to 0.5.0" if state and state.can_write else "start it"
         message = (
             "its disk may have the only copy of contributions and retractions that the cluster "
-            f"has lost; {action}, or keep its data directory"
+            "has lost; start it, or keep its data directory"
         )
         yield Problem("orphans_unreachable", member.node_id, message)
+
+
+def create_old_release_problem(node_id: str) -> Problem:
+    message = "it runs a release before 0.5.0, so it counts as down; upgrade it"
+    return Problem("node_down", node_id, message)
 
 
 def create_missing_report_problem(node_id: str) -> Problem:
@@ -127,6 +131,8 @@ def list_problems(status: ClusterStatus, reported: Iterable[Problem]) -> tuple[P
         *_list_review_problems(status),
         *reported,
     ):
-        if problem.kind != "node_not_reporting" or ("node_down", problem.subject) not in problems:
+        if problem.kind == "node_down":  # A reported one names the cause.
+            problems[problem.kind, problem.subject] = problem
+        elif problem.kind != "node_not_reporting" or ("node_down", problem.subject) not in problems:
             problems.setdefault((problem.kind, problem.subject), problem)
     return tuple(problems.values())

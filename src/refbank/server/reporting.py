@@ -28,6 +28,7 @@ from refbank.server.ledger.tail import Tail
 from refbank.server.metrics import SCORE_REFUSALS
 from refbank.server.problems import (
     create_missing_report_problem,
+    create_old_release_problem,
     list_late_publications,
     list_problems,
     list_unreachable_orphans,
@@ -206,6 +207,7 @@ class Reporter:
         )
         reported = [problem for report in reports.values() for problem in report.problems]
         reported += list_late_publications(status, time.time())
+        reported += map(create_old_release_problem, self._peers.list_unsupported_ids())
         for member in reports:
             state = self._peers.get_state(member)
             reported += list_unreachable_orphans(member, state, records or {})

@@ -4,13 +4,12 @@ from __future__ import annotations
 
 import contextlib
 import time
-from collections.abc import Iterator
 from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
 
-from refbank.errors import AuthenticationError, ConflictError, InvalidInputError, NotFoundError
+from refbank.errors import AuthenticationError, ConflictError, InvalidInputError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.transport import Query
@@ -28,26 +27,9 @@ def create_message(message_type: type[T], **fields: Any) -> T:
         raise InvalidInputError(f"invalid argument in {values!r:.300}: {error}") from error
 
 
-@contextlib.contextmanager
-def explain_missing_endpoint() -> Iterator[None]:
-    """An older node's NotFoundError would read as a missing part type or contribution."""
-    try:
-        yield
-    except NotFoundError as error:
-        if "no endpoint matches" in str(error):
-            raise ConflictError(f"upgrade every node to 0.4.0 or later: {error}") from error
-        raise
-
-
 class BaseCalls:
     def __init__(self, connection: Connection) -> None:
         self._connection, self._request = connection, connection.request_json
-
-    async def _read_revision(self, path: str, timeout_seconds: float) -> int | None:
-        try:
-            return await self._request("GET", path, int, timeout_seconds)
-        except NotFoundError:  # The node runs release 0.4.0.
-            return None
 
     async def _request_at_revision(
         self,
@@ -61,7 +43,7 @@ class BaseCalls:
     ) -> T:
         """Name the current revision, so that an abandoned attempt undoes no later change."""
         deadline = time.monotonic() + timeout_seconds
-        revision = await self._read_revision(revision_path, timeout_seconds)
+        revision = await self._request("GET", revision_path, int, timeout_seconds)
         while True:
             query = {**(query or {}), "revision": revision}
             seconds = max(round(deadline - time.monotonic(), 1), _MIN_TIMEOUT_SECONDS)
@@ -70,7 +52,9 @@ class BaseCalls:
                     method, path, result_type, seconds, message=message, query=query
                 )
             except ConflictError:
-                if revision == (revision := await self._read_revision(revision_path, seconds)):
+                if revision == (
+                    revision := await self._request("GET", revision_path, int, seconds)
+                ):
                     raise
 
     @property

@@ -38,7 +38,6 @@ from refbank.protocol.messages import (
 )
 from refbank.protocol.npy import encode_array
 from refbank.protocol.origins import MAX_ORIGINS_BYTES, Origins
-from refbank.protocol.part_type_ids import encode_part_type_id
 from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER, format_batch_ids
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import convert_to_array, convert_to_rows
@@ -140,7 +139,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         headers = {BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else {}
         headers |= {WAS_HELD_HEADER: "true"} if was_held else {}
 
-        async def send_request(sent_id: str, trailer: bytes) -> Receipt:
+        async def send_upload(sent_id: str | None) -> Receipt:
             return await self._request_ledger(
                 part_type,
                 "POST",
@@ -148,7 +147,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 Receipt,
                 timeout_seconds,
                 query=msgspec.structs.asdict(query)
-                | {"part_type_id": encode_part_type_id(part_type, sent_id)}
+                | {"part_type_id": sent_id}
                 | {"skip_review": "true" if skip_review else None}
                 | {"origins_bytes": len(trailer) or None},
                 headers=headers or None,
@@ -159,16 +158,8 @@ class LedgerCalls(ScoringCalls, VersionCalls):
                 pieces_path=format_path(part_type, "upload-pieces"),
             )
 
-        async def send_upload(sent_id: str) -> Receipt:
-            try:
-                return await send_request(sent_id, trailer)
-            except InvalidInputError as error:
-                if "origins_bytes" not in str(error):  # A node of release 0.3.0 does not know it.
-                    raise
-            return await send_request(sent_id, b"")
-
         known_ids = self._connection.part_type_ids
-        assumed_id = part_type_id or known_ids.get(part_type, part_type)
+        assumed_id = part_type_id or known_ids.get(part_type)
         try:
             return await send_upload(assumed_id)
         except NotFoundError:
@@ -315,24 +306,18 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         manifest = await self.get_manifest(part_type, version, timeout_seconds=timeout_seconds)
         path = format_version_path(part_type, manifest.version, "contributions")
         records: list[ContributionRecord] = []
-        query: dict[str, Any] = {"station_id": station_id}
-        filters = {"since": since, "limit": limit if limit and limit < PAGE_SIZE else None}
+        query: dict[str, Any] = {"station_id": station_id, "since": since}
+        query["limit"] = limit if limit and limit < PAGE_SIZE else None
         while True:
-            try:
-                page = await self._request(
-                    "GET",
-                    path,
-                    list[ContributionRecord],
-                    timeout_seconds,
-                    restart_timeout_on_progress=True,
-                    query=query | filters,
-                )
-            except InvalidInputError:
-                if set(filters.values()) <= {None}:
-                    raise
-                filters = {}  # A node of release 0.3.0 does not know them.
-                continue
-            records += (r for r in page if since is None or r.receipt.acknowledged_at >= since)
+            page = await self._request(
+                "GET",
+                path,
+                list[ContributionRecord],
+                timeout_seconds,
+                restart_timeout_on_progress=True,
+                query=query,
+            )
+            records += page
             if len(page) < PAGE_SIZE or len(records) >= (limit or math.inf):
                 return records[:limit]
             query["after_vector_id"] = page[-1].first_vector_id

@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import time
 
-from refbank.client.calls.base import create_message, explain_missing_endpoint
+from refbank.client.calls.base import create_message
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.errors import ConflictError, NotFoundError, UnavailableError
@@ -37,16 +37,15 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         message: object = None,
         query: Query | None = None,
     ) -> PartType:
-        with explain_missing_endpoint():
-            return await self._request_at_revision(
-                format_path(name, "revision"),
-                method,
-                path,
-                PartType,
-                timeout_seconds,
-                message,
-                query,
-            )
+        return await self._request_at_revision(
+            format_path(name, "revision"),
+            method,
+            path,
+            PartType,
+            timeout_seconds,
+            message,
+            query,
+        )
 
     async def create_part_type(
         self,
@@ -175,10 +174,9 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
             )
             part_type_id = part_type.part_type_id
         query = {"part_type_id": part_type_id}
-        with explain_missing_endpoint():
-            return await self._request(
-                "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
-            )
+        return await self._request(
+            "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
+        )
 
     async def list_deleted_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[Tombstone]:
         """Return the tombstones from a quorum, oldest first."""

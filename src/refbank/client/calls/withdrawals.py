@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from refbank.client.calls.base import create_message, explain_missing_endpoint
+from refbank.client.calls.base import create_message
 from refbank.client.calls.ledger import LedgerCalls
 from refbank.errors import InvalidInputError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
@@ -49,8 +49,7 @@ class WithdrawalCalls(LedgerCalls):
     ) -> ApprovalSelection:
         """Return the acknowledged or held rows that were approved together with `vector_id`."""
         path = format_path(part_type, "vectors", int(vector_id), "approval")
-        with explain_missing_endpoint():
-            return await self._request("GET", path, ApprovalSelection, timeout_seconds)
+        return await self._request("GET", path, ApprovalSelection, timeout_seconds)
 
     async def get_pending_removals(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
@@ -115,7 +114,7 @@ class WithdrawalCalls(LedgerCalls):
         total = WithdrawalResult(contribution_ids=[], held_ids=[])
         selections = msgspec.to_builtins(list(contributions), enc_hook=_convert_indices)
         for start in range(0, len(selections), size):
-            with _explain_recorded_selections(start), explain_missing_endpoint():
+            with _explain_recorded_selections(start):
                 message = create_message(
                     WithdrawalRequest,
                     reason=reason,

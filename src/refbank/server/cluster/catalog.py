@@ -35,7 +35,7 @@ Position = tuple[int, int]  # (epoch, revision)
 
 CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
-SPLIT_REMOVAL_FEATURE_LEVEL = 2  # the parts of a split removal are not listed as withdrawals
+MIN_FEATURE_LEVEL = 2  # of release 0.5.0; a node below it counts as down
 FEATURE_LEVEL_0_6 = 3  # the formats that release 0.6.0 adds, which a node of 0.5.0 cannot read
 FEATURE_LEVEL = FEATURE_LEVEL_0_6  # of this release
 _MAX_LINEAGE_LENGTH = 8  # Each signed head lists these epochs.
@@ -133,7 +133,7 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     after_revision: int
     records: dict[str, Record]
     seal: Seal | None = None  # None in a file of release 0.2.0
-    members_revision: int | None = None  # at `position`; None from a release before 0.5.0
+    members_revision: int | None = None  # at `position`; None in a file from before 0.5.0
     lost_revoked_ids: tuple[str, ...] = ()  # only in a node's own file; see Catalog
     # Earlier sealed catalogs that prove those revocations to a recovery. Only with all records.
     revocation_proofs: tuple[CatalogUpdate, ...] = ()

@@ -37,7 +37,7 @@ class MemberAnnouncer:
 
     def _may_lack_members(self, member: Member) -> bool:
         state = self._peers.get_state(member)
-        return state is None or not state.knows_members(self._catalog.members_revision)
+        return state is None or state.members_revision != self._catalog.members_revision
 
     def _has_quorum(self) -> bool:
         return self._peers.has_quorum() and bool(self._peers.list_admitted([self._peers.member]))

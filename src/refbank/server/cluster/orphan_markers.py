@@ -11,7 +11,6 @@ from refbank.protocol.messages import Problem
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.peers import NodeState
 from refbank.storage.metadata import Record
 
 logger = logging.getLogger(__name__)
@@ -26,11 +25,6 @@ def may_hold_orphans(records: Mapping[str, Record], node_id: str) -> bool:
     if (record := records.get(keys.ORPHAN_MARKERS + node_id)) is None:
         return decode_epoch(records) > 0
     return msgspec.json.decode(record.value, type=bool)
-
-
-def may_need_upgrade(state: NodeState) -> bool:
-    """A release before 0.5.0 can neither catch up nor find orphans after a gap in vector IDs."""
-    return state.members_revision == -1 and not state.admitted
 
 
 class OrphanMarker:

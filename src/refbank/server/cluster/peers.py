@@ -25,7 +25,7 @@ from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.quorum import is_majority
-from refbank.server.cluster.catalog import Catalog, CatalogUpdate, Position
+from refbank.server.cluster.catalog import MIN_FEATURE_LEVEL, Catalog, CatalogUpdate, Position
 from refbank.server.cluster.delays import DelayMonitor, compute_max_delay
 from refbank.server.cluster.heartbeat_tree import (
     INITIAL_CURSOR,
@@ -73,14 +73,11 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     feature_level: int = 0  # of its release
     shard_limits: dict[str, int] = {}  # of the banks that do not fit on its disk whole
     loading: dict[str, int] = {}  # the shards that it is about to hold, if more than `loaded`
-    members_revision: int = -1  # of its catalog; -1 from a release before 0.5.0
+    members_revision: int = 0  # of its catalog
     awaits_witnesses: bool = False  # see witness_wait.py
     delay_seconds: float = 0.0  # of its disk or its link; see delays.py
     # The part types whose merge on this node is late, each with whether it lacks CPU time.
     late_merges: dict[str, bool] = {}
-
-    def knows_members(self, members_revision: int) -> bool:
-        return self.members_revision in (-1, members_revision)
 
 
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -153,13 +150,24 @@ class Peers:
             return False
         return self._reaches_voter or now - self._voter_reached_at > _ISOLATION_SECONDS
 
-    def get_state(self, member: Member) -> NodeState | None:
-        """Return the state of `member`, or None if it is not live."""
-        if member.node_id == self.member.node_id:
-            return self._get_own_state()
+    def _get_reported_state(self, member: Member) -> NodeState | None:
         state = self._get_direct_state(member.node_id)
         if state is None and not self._is_direct_peer(member):
-            state = self._live_states.values.get(member.node_id)
+            return self._live_states.values.get(member.node_id)
+        return state
+
+    def list_unsupported_ids(self) -> list[str]:
+        """Return the running members that count as down because of their release."""
+        states = filter(None, map(self._get_reported_state, self._catalog.list_members()))
+        return [state.node_id for state in states if state.feature_level < MIN_FEATURE_LEVEL]
+
+    def get_state(self, member: Member) -> NodeState | None:
+        """Return the state of `member`, or None if it is not live or its release is too old."""
+        if member.node_id == self.member.node_id:
+            return self._get_own_state()
+        state = self._get_reported_state(member)
+        if state is not None and state.feature_level < MIN_FEATURE_LEVEL:
+            return None
         # A spare reports itself as admitted until it learns that it has been assigned a role.
         return state if state and (state.has_role or member.is_spare) else None
 
@@ -279,7 +287,7 @@ class Peers:
         self._direct[reply.state.node_id] = (reply.state, time.monotonic())
         self._catalog.apply_peer_update(reply.catalog)
         is_applied = reply.catalog is None or self._catalog.position >= reply.catalog.position
-        is_applied &= reply.state.knows_members(self._catalog.members_revision)
+        is_applied &= reply.state.members_revision == self._catalog.members_revision
         is_trusted = not (self.member.voting and member.is_scoring_only)  # A voter signs the age.
         if reply.catalog_age_seconds is not None and is_applied and is_trusted:
             self._catalog.record_confirmation(sent_at - reply.catalog_age_seconds)

@@ -34,7 +34,7 @@ class ProgressMessage(msgspec.Struct, frozen=True, kw_only=True):
     etcd_link_count: int = 0  # the other members that the sender's etcd is connected to
     # While a sender that voted on an old disk leaves etcd: the voters that resumed with it.
     resumed_node_ids: frozenset[str] = frozenset()
-    can_write: bool = True  # A release before 0.5.0 does not send it.
+    can_write: bool = True
 
 
 def _list_boot_ids(records: Mapping[str, Progress]) -> dict[str, str]:

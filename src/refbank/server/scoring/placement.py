@@ -38,7 +38,6 @@ def _create_host(member: Member, state: NodeState) -> Host:
         state.core_count,
         state.shard_memory_bytes,
         loaded_counts | state.loading,
-        state.feature_level >= 1,
         state.shard_limits,
         frozenset(state.loading),
     )

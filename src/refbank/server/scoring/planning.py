@@ -37,7 +37,6 @@ class Host:
     core_count: int
     memory_bytes: int
     loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, with loading ones
-    reads_rows_from_disk: bool = False
     shard_limits: Mapping[str, int] = field(default_factory=dict)  # by its disk; see disk_budget.py
     loading_names: frozenset[str] = frozenset()
 
@@ -72,9 +71,6 @@ class Demand:
 
 class _Planner:
     def __init__(self, hosts: Sequence[Host], demands: Sequence[Demand]) -> None:
-        # Nodes of release 0.3.0 must agree. They neither overcommit nor prefer loaded replicas.
-        self._is_upgraded = all(host.reads_rows_from_disk for host in hosts)
-        self._overcommits = _DISK_OVERCOMMITS if self._is_upgraded else (1.0,)
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
         self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
         self._used_bytes: Counter[Member] = Counter()
@@ -85,7 +81,7 @@ class _Planner:
         for demand in demands:
             name, replica_count = demand.name, demand.part_type.settings.replica_count
             holders = [m for m in self._rankings[name] if name in self._hosts[m].loaded_counts]
-            is_complete = self._is_upgraded and len(self._kept[name]) >= replica_count
+            is_complete = len(self._kept[name]) >= replica_count
             for member in self._kept[name] if is_complete else holders[:replica_count]:
                 shard_count = self._hosts[member].loaded_counts[name]
                 self._reserved_bytes[member][name] = shard_count * demand.shard_bytes
@@ -197,7 +193,7 @@ class _Planner:
         self, demand: Demand, members: Sequence[Member], max_overcommit: float
     ) -> bool:
         """Leaving rows on a disk is better than splitting a bank that one node could hold."""
-        overcommits = [step for step in self._overcommits if step <= max_overcommit]
+        overcommits = [step for step in _DISK_OVERCOMMITS if step <= max_overcommit]
         candidates = self._list_whole_hosts(demand, members)
         for step, member in itertools.product(overcommits, candidates):
             if self._count_free_shards(demand, step, member) >= demand.part_type.shard_count:
@@ -207,7 +203,7 @@ class _Planner:
     def _keep_replica(self, demand: Demand) -> bool:
         """Add a replica where it is loaded, or change nothing."""
         members = [m for m in self._kept[demand.name] if m not in self.plan[demand.name]]
-        return any(self._place_replica(demand, [m], self._overcommits[-1]) for m in members)
+        return any(self._place_replica(demand, [m], MAX_DISK_OVERCOMMIT) for m in members)
 
     def place_configured_replicas(self) -> None:
         """Every part type gets one replica before any gets two."""
@@ -217,10 +213,10 @@ class _Planner:
             for index in range(min(demand.part_type.settings.replica_count, len(self._hosts)))
         ]
         for index, demand in sorted(requests, key=lambda request: request[0]):
-            members, limit = self._rankings[demand.name], self._overcommits[-1]
-            if self._is_upgraded and self._keep_replica(demand):
+            members, limit = self._rankings[demand.name], MAX_DISK_OVERCOMMIT
+            if self._keep_replica(demand):
                 continue
-            if self._is_upgraded and self._list_whole_hosts(demand, members):
+            if self._list_whole_hosts(demand, members):
                 # Beyond the budgets, the emptiest node takes it, and not the first.
                 members = sorted(
                     members,
@@ -337,7 +333,7 @@ class _Planner:
             if self._kept[demand.name]
             and not self._is_worth_another_replica(demand, len(self.plan[demand.name]))
         ]
-        while self._is_upgraded and self._count_pending_loads() < _MAX_PENDING_COUNT:
+        while self._count_pending_loads() < _MAX_PENDING_COUNT:
             if not self._move_replica(demands):
                 break
 

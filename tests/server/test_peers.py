@@ -28,6 +28,7 @@ def create_state(member, boot_id="first"):
             "loaded": {},
             "shard_limits": {},
             "loading": {},
+            "late_merges": {},
             "feature_level": FEATURE_LEVEL,
         }
     )

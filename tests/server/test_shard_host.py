@@ -71,6 +71,7 @@ class SimulatedCluster:
         mappings = {
             "loaded": host.list_loaded_shards(),
             "shard_limits": host.shard_limits,
+            "late_merges": {},
             "loading": host.count_loading_shards(),
         }
         fields = {

@@ -5,17 +5,13 @@ settled ones.
 
 **Stations and clients**
 
-- A call to the cluster waits on a standard `Future`, whose lock a signal handler's exception might leave held.
 - Seen: with one load-balanced proxy as the only endpoint and a paused node, many parts that were scored on the
   cluster were `not_inspected`, or took up to 7 s.
 - A running station may record no deletion if the name is created again between two of its polls.
-- Seen once: with the state disk frozen, `os.fork()` returned only at the thaw. Another thread was in a write fault
-  on a mapped file, probably the audit trail's `-shm`. If the fork holds the GIL, no verdict returns meanwhile.
 - A station that starts before a rollback is detected may accept one false confirmation of a lost version.
 - A node with a full disk does not forward `POST head-checks`.
 - Error responses use up a download's three attempts.
 - Seen: a scoring-only node that had run for 30 s could not serve a bank in an outage right after a retraction.
-- A screening whose preparation outlasts the upload's timeout starts again with each retry.
 
 **Operations**
 

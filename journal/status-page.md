@@ -27,3 +27,29 @@ that it collects (`node_not_reporting`).
 The test of a revoked token passed once, and then failed on a busy machine. Chromium forgets a Basic credential
 after its first 401, so only one refresh says "revoked", and all later ones say "missing". The page now keeps the
 first reason.
+
+## What the status hid
+
+A tester's browser showed four ways in which the status was silent about a risk.
+
+| Seen | Cause | Now |
+| --- | --- | --- |
+| Four faulty contributions, at 18 to 27 against 2.4, read 1.1 to 1.5 times typical | The median included them, and the page read only the last 50 | The nodes rank 30 days. In the same setting they read 9 to 13, and healthy ones 1.1 |
+| "May pass defects" ended 10 minutes after a station was cut off | Only one kind of problem outlived a fresh report | Every problem lasts as long as the report: 30 days on a replica, or until `forget-station` |
+| "No problems" while the nodes refused 80% of the requests | Only a Prometheus rule read the counters | `scores_refused`. With 150 callers on two cores it named both replicas, and ended 28 s after the load |
+| Without a quorum, unknown lists looked empty | A failed read left no entry | Each list names what it lacks |
+
+| Scale for novelty | Why not |
+| --- | --- |
+| The median of the largest distances | A faulty majority becomes the scale, and a single contribution is its own |
+| A contribution's own median distance | Misses one whose rows are all faulty |
+| One low quantile for the whole period | The first contributions, which met a small bank, would lead for a month |
+| **The lowest decile of the median distances of the 200 before and the 5 after** | Chosen. After about 185 faulty ones in a row, later ones look typical, but those 185 still lead |
+
+The ledger does not say which row was the farthest, so a partly withdrawn contribution has a list of its own.
+
+An overloaded client mostly sends probes, not parts: in that run the callers saw 8,082 refusals, and the nodes about 1,150.
+So a probe that finds the queue full counts as a refusal too.
+
+A day's expiry for a cut-off station was the same fault, only later. A longer one needed a way to remove a PC that lost
+power for good. Revoking its credential would not do, since a revoked station that is cut off still inspects.

@@ -13,7 +13,9 @@ thread as ended, and the trail took that for its own closing.
 **Fix.** `InterruptibleCondition` enters and exits in C. `DiskWorker` waits on a plain lock. The trail checks its own
 flag and process ID.
 
-**Not examined.** A call to the cluster still waits on a Future, which has a standard condition.
+**Futures had the same fault.** An interrupt at one step of `Future.result` left its lock held, and the client's event loop
+or a search thread then blocked for good when it finished that future. `make_interruptible` changes the class of the
+future's condition in place, since the other thread may already use it. `tests/test_interrupts.py` failed for both before.
 
 **Cost.** None.
 

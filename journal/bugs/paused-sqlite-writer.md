@@ -26,6 +26,14 @@ Calls to the process, which an independent tester found to have no timeout, now 
 kernel's manual; only SIGSTOP was run. Systems without POSIX timers keep the old behavior.
 `test_frozen_writer_that_cannot_be_killed_blocks_no_other` mocks such a writer, and is expected to fail.
 
+Three ways to close that gap were considered for release 0.6.0, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Leave the node's freezer group, or move the frozen holder out of it | Needs root on the host, fails in a container, and overrides what an administrator has frozen |
+| Seal the file, copy it to a new generation, and let a thawed writer report an unknown outcome | It would work, but a slow disk triggers it too, the copying process can freeze as well, and recovery and 0.5.0 nodes assume one file. It trades a stall, in which scoring continues, for new ways to lose metadata |
+| One store process for all nodes | It belongs to some node's group, and a freeze of that one then blocks reads too |
+
 **Cost.** One more Python process for each storage node of a SQLite cluster, and a round trip over a Unix
 socket for each transaction. The file and its locks are unchanged.
 

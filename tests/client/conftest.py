@@ -40,6 +40,7 @@ def run_in_virtual_time(monkeypatch):
         clock = SimpleNamespace(monotonic=runner.get_loop().time)
         for module in ("node_health", "failover", "outages", "handshakes", "upload_pacing"):
             monkeypatch.setattr(f"refbank.protocol.{module}.time", clock)
+        monkeypatch.setattr("refbank.replication.hedged_reads.time", clock)
         for module in ("replicas", "scorer"):
             monkeypatch.setattr(f"refbank.scoring.remote.{module}.time", clock)
         yield runner.run

@@ -1,20 +1,27 @@
 """etcd's directory survives every failure that is no evidence of corruption."""
 
+import asyncio
+import contextlib
 import json
 import shutil
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from refbank.errors import InvalidInputError
+from refbank.errors import InvalidInputError, UnavailableError
 from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd import version as etcd_version
 from refbank.server.etcd.failures import (
+    LogPosition,
     classify_exit,
     compute_restart_delay_seconds,
-    is_following_log,
+    has_skipped_writes,
     may_discard_directory,
 )
+from refbank.server.etcd.process import EtcdProcess
+from refbank.storage.etcd_client import EtcdClient
+from refbank.storage.etcd_revisions import BARRIER, RevisionCheck
 
 
 def format_line(level, message, **fields):
@@ -60,10 +67,82 @@ def test_only_corruption_condemns_a_directory_with_votes():
         assert [c for c in causes if may_discard_directory(c, holds_votes=holds_votes)] == expected
 
 
-def test_a_member_follows_the_log_only_if_it_keeps_up():
-    assert is_following_log([(10, 10), (13, 12), (15, 15)])
-    for samples in ([], [(10, 10), (10, 10)], [(10, 5), (20, 9)], [(1, 1), None, (9, 9)]):
-        assert not is_following_log(samples)
+@pytest.mark.parametrize(
+    ("after", "expected"),
+    [
+        pytest.param(LogPosition(20, 5), True, id="it skips the writes"),
+        pytest.param(LogPosition(20, 9), False, id="it keeps up"),
+        pytest.param(LogPosition(19, 5), False, id="it has yet to reach the writes"),
+        pytest.param(LogPosition(10, 5), False, id="it is stalled"),
+    ],
+)
+def test_only_a_skipped_write_is_evidence_against_a_running_member(after, expected):
+    assert has_skipped_writes(LogPosition(10, 5), LogPosition(20, 9), after) == expected
+    assert not has_skipped_writes(LogPosition(10, 5), LogPosition(20, 5), after)
+
+
+async def test_a_member_that_is_too_slow_to_answer_keeps_its_vote(create_cluster, monkeypatch):
+    """It follows the log, but each of its own transactions times out, as on a slow disk."""
+    monkeypatch.setattr(etcd_member, "VERIFICATION_INTERVAL_SECONDS", 0.2)
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+        node, other, _ = cluster.nodes
+        members, post_request = (
+            set(map(str, await cluster.list_etcd_members(other))),
+            EtcdProcess.post_request,
+        )
+        member, timeout_count = node.rejoin._etcd_member, 0
+
+        async def post_slowly(etcd, path, *arguments):
+            nonlocal timeout_count
+            response = await post_request(etcd, path, *arguments)
+            if etcd is member._etcd and path == "kv/txn":
+                timeout_count += 1
+                raise UnavailableError("timeout")
+            return response
+
+        with monkeypatch.context() as patch:
+            patch.setattr(etcd_member, "MAX_FAILURE_SECONDS", 0.5)
+            patch.setattr(EtcdProcess, "post_request", post_slowly)
+            node.find_etcd().kill()  # The restarted process gets the short timeout.
+            await cluster.wait_until(lambda: timeout_count > 60 or node.repair_count)
+        assert node.repair_count == 0
+        assert set(map(str, await cluster.list_etcd_members(other))) == members
+        await cluster.wait_until_admitted(node)
+
+
+async def test_a_slow_node_gives_up_the_leadership(create_cluster):
+    async with create_cluster(3) as cluster:
+        await cluster.start(*cluster.nodes)
+
+        async def is_leader(node):
+            status = await node.rejoin._etcd_member._etcd.post_request("maintenance/status", {})
+            return status.get("leader") == status["header"]["member_id"]
+
+        for successor in cluster.nodes[:2]:
+            peers = Mock(
+                is_slow=lambda _: True, list_preferred=Mock(return_value=[successor.config.member])
+            )
+            async with asyncio.timeout(120):
+                while not await is_leader(successor):
+                    for node in cluster.nodes:
+                        await node.rejoin.yield_leadership(peers)
+
+
+@pytest.mark.parametrize("has_revision_after_barrier", [True, False])
+async def test_a_lagging_member_is_not_reported_as_corrupt(has_revision_after_barrier):
+    async def post_request(endpoint, path, body):
+        if BARRIER not in body["success"] or not has_revision_after_barrier:
+            raise UnavailableError("mvcc: required revision is a future revision")
+        return {
+            "responses": [{}, {"response_range": {"kvs": [{"key": "aw==", "mod_revision": 7}]}}]
+        }
+
+    client = EtcdClient(lambda: ["source", "lagging"], None)
+    client.post_request = post_request
+    expectation = pytest.raises(UnavailableError, match="corrupt")
+    with contextlib.nullcontext() if has_revision_after_barrier else expectation:
+        await RevisionCheck(client).confirm_revisions("source", ["k"], 7, {"k": 7})
 
 
 def test_restarts_back_off_up_to_a_limit():

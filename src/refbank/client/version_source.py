@@ -40,6 +40,7 @@ from refbank.replication.downloads import (
     compute_max_blob_bytes,
     retry_while_pending,
 )
+from refbank.replication.hedged_reads import SourceRates
 from refbank.replication.reconstruction import Reconstructor
 from refbank.replication.source import HeadNotice
 from refbank.storage.blobs import BlobStore
@@ -97,6 +98,7 @@ class ClusterVersionSource:
         self._unreachable_urls: set[str] = set()  # until they answer a request or a probe
         self._failing_since: dict[str, float] = {}  # for the nodes of this site
         self._locks = WeakValueDictionary[str, asyncio.Lock]()  # by digest
+        self._rates = SourceRates()
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs)
 
     def _penalize_node(self, url: str, seconds: float) -> None:
@@ -348,7 +350,16 @@ class ClusterVersionSource:
             compute_max_blob_bytes, self._head.part_type, self._blobs, self._head.digest
         )
         path = f"{self._path}/blobs/{digest}"
-        return RemoteBlob(self._connection.transport, url, path, max_bytes)
+        # A late read stays on its side of the plant's link, and avoids the nodes that have failed.
+        other_urls = [
+            other
+            for other in self._list_urls()
+            if other != url and self._is_at_site(other) == self._is_at_site(url)
+            if other not in self._unreachable_urls
+            if self._penalty_ends.get(other, 0.0) < time.monotonic()
+        ]
+        transport = self._connection.transport
+        return RemoteBlob(transport, url, path, max_bytes, other_urls=other_urls, rates=self._rates)
 
     async def _fetch_from_site(self, download: Download, url: str) -> None:
         remote = await self._create_remote_blob(url, download.digest)
@@ -389,6 +400,7 @@ class ClusterVersionSource:
                 if self._penalty_ends.get(url, 0.0) < time.monotonic() + _MAX_POLL_SECONDS:
                     with contextlib.suppress(RefbankError):
                         remote = await self._create_remote_blob(url, download.digest)
+                        remote.other_urls = ()
                         await remote.read_bytes(0, 1)
                         self._penalty_ends.pop(url, None)
                         self._unreachable_urls.discard(url)

@@ -26,9 +26,15 @@ from refbank.protocol.credentials import (
 from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
-from refbank.protocol.node_health import MIN_REPEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, NodeHealth
+from refbank.protocol.node_health import (
+    MIN_REPEAT_SECONDS,
+    SILENCE_TIMEOUT_SECONDS,
+    NodeHealth,
+    Status,
+)
 from refbank.protocol.resumable_uploads import MAX_DIRECT_BYTES, ResumableUpload
 from refbank.protocol.transport import Transport, format_bearer_header
+from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER
 
 T = TypeVar("T")
 
@@ -144,6 +150,13 @@ class Connection:
                 previous_bytes = received_bytes
                 await asyncio.sleep(_STALL_SECONDS)
 
+        def create_options(url: str) -> Mapping[str, Any]:
+            statuses = (self.health.get_status(u) for u in preferred or endpoints if u != url)
+            if is_upload and (first_url not in (None, url) or Status.HEALTHY in statuses):
+                headers = {**(options.get("headers") or {}), HAS_OTHER_NODES_HEADER: "1"}
+                return options | {"headers": headers}
+            return options
+
         async def send_request(url: str) -> tuple[Mapping[str, str], bytes]:
             try:
                 async with self.transport.open_response(
@@ -152,7 +165,7 @@ class Connection:
                     path,
                     timeout_seconds=_ATTEMPT_TIMEOUT_SECONDS,
                     is_paced=is_upload,
-                    **options,
+                    **create_options(url),
                 ) as response:
                     responses[url] = response
                     if "chunks" in options or not (on_progress := options.get("on_progress")):

@@ -3,11 +3,12 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import re
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
@@ -15,6 +16,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.limits import MAX_CAPACITY
 from refbank.protocol.messages import PartType
 from refbank.protocol.transport import Transport
+from refbank.replication.hedged_reads import SourceRates, read_hedged
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.partial_blobs import PartialBlob
 
@@ -58,18 +60,28 @@ async def retry_while_pending(fetch: Callable[[], Awaitable[None]]) -> None:
 
 @dataclass
 class RemoteBlob:
-    """One node's copy of a blob."""
+    """One node's copy of a blob. A late read continues at one of `other_urls`."""
 
     transport: Transport
     url: str
     path: str
     max_bytes: int
     size: int | None = None  # known after the first response that has a Content-Range
+    other_urls: Sequence[str] = ()
+    rates: SourceRates = field(default_factory=SourceRates)
+    has_used_other_url: bool = False
 
-    async def read_chunks(self, start: int, stop: int | None = None) -> AsyncGenerator[bytes]:
+    def read_chunks(self, start: int, stop: int | None = None) -> AsyncGenerator[bytes]:
         """Yield the bytes from `start` to `stop` or the end. `start` must be below the size."""
+        read_source = functools.partial(self._read_source, stop=stop)
+        if not self.other_urls:
+            return read_source(self.url, start)
+        return read_hedged(read_source, [self.url, *self.other_urls], start, self.rates)
+
+    async def _read_source(self, url: str, start: int, stop: int | None) -> AsyncGenerator[bytes]:
+        self.has_used_other_url |= url != self.url
         async with self.transport.open_response(
-            self.url,
+            url,
             "GET",
             self.path,
             headers={"Range": f"bytes={start}-{'' if stop is None else stop - 1}"},
@@ -80,10 +92,10 @@ class RemoteBlob:
             if match := _CONTENT_RANGE.fullmatch(response.headers.get("Content-Range", "")):
                 position, self.size = int(match[1]), int(match[2])
             if position > start or (self.size or 0) > self.max_bytes:
-                raise WrongBytesError(f"{self.url} answered with the range {match and match[0]}")
+                raise WrongBytesError(f"{url} answered with the range {match and match[0]}")
             async for chunk in response.content.iter_any():
                 if position + len(chunk) > self.max_bytes:
-                    raise WrongBytesError(f"{self.url} sent over {self.max_bytes} bytes")
+                    raise WrongBytesError(f"{url} sent over {self.max_bytes} bytes")
                 yield chunk[max(start - position, 0) : None if stop is None else stop - position]
                 position += len(chunk)
                 if stop is not None and stop <= position and not match:
@@ -126,9 +138,9 @@ class Download:
             self.restart_count += 1
             self._report_progress()
             # Otherwise, another node or the local disk may be at fault.
-            if start == 0 and read_chunks is None:
+            if start == 0 and read_chunks is None and not remote.has_used_other_url:
                 raise WrongBytesError(f"{remote.url} sent wrong bytes for blob {self.digest}")
-            read_chunks = None
+            read_chunks, remote.other_urls, remote.has_used_other_url = None, (), False
 
     async def _write_chunks(self, remote: RemoteBlob, chunks: AsyncGenerator[bytes]) -> None:
         async def write_buffer() -> None:

@@ -246,13 +246,9 @@ class Node:
     def create_ingest(self, archive: Archive) -> Ingest:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)
 
-    def _get_delay_seconds(self) -> float:
-        if self.config.member.group is None:
-            return 0.0
-        link_seconds = self.peers.link_delay.get_delay_seconds(time.monotonic())
-        return max(self.disk.delay_seconds, link_seconds)
-
     def get_state(self) -> NodeState:
+        disk_seconds = self.disk.delay_seconds if self.config.member.group is not None else 0.0
+        link_seconds = self.peers.link_delay.get_delay_seconds(time.monotonic())
         return NodeState(
             node_id=self.config.node_id,
             boot_id=self._boot_id,
@@ -271,7 +267,8 @@ class Node:
             has_role=not self.config.member.is_spare,
             members_revision=self.catalog.members_revision,
             awaits_witnesses=self._witness_wait.is_waiting,
-            delay_seconds=self._get_delay_seconds(),
+            delay_seconds=max(disk_seconds, link_seconds),
+            has_link_delay=link_seconds > 0,
             late_merges=self.merges.late_merges,
         )
 
@@ -320,6 +317,7 @@ class Node:
             reports = self.station_reports.replica_reports
             loops += [
                 self.rejoin.run(),
+                run_periodically(functools.partial(self.rejoin.yield_leadership, peers), 1.0),
                 run_periodically(reports.save_reports, COPY_INTERVAL_SECONDS, reports.changed),
                 run_periodically(self.station_reports.copy_replica_reports, COPY_INTERVAL_SECONDS),
                 run_periodically(self._announcer.announce_members, ANNOUNCEMENT_INTERVAL_SECONDS),

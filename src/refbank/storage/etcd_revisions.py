@@ -14,6 +14,12 @@ from refbank.errors import UnavailableError
 from refbank.storage.etcd_client import EtcdClient, Json
 from refbank.storage.metadata import get_key_range
 
+# Deleting this absent key orders a transaction through the Raft log without a new revision.
+# etcd 3.4 can answer a read-only transaction with stale data.
+BARRIER: Json = {
+    "request_delete_range": dict(zip(("key", "range_end"), get_key_range("barrier"), strict=True))
+}
+_FUTURE_REVISION = "future revision"
 _TIMEOUT_SECONDS = 1.5
 _MAX_CONFIRMED_KEY_COUNT = 100_000
 
@@ -22,7 +28,7 @@ def _decode_revisions(response: Json) -> dict[str, int]:
     return {
         base64.b64decode(item["key"]).decode(errors="replace"): int(item.get("mod_revision", 0))
         for result in response.get("responses", ())
-        for item in result["response_range"].get("kvs", ())
+        for item in result.get("response_range", {}).get("kvs", ())
     }
 
 
@@ -30,6 +36,15 @@ class RevisionCheck:
     def __init__(self, client: EtcdClient) -> None:
         self._client = client
         self._confirmed: dict[str, int] = {}  # the last revision of each key that two members had
+
+    async def _read_keys(self, endpoint: str, reads: list[Json]) -> Json:
+        """A member that only lags has the revision once a write has passed through its log."""
+        try:
+            return await self._client.post_request(endpoint, "kv/txn", {"success": reads})
+        except UnavailableError as error:
+            if _FUTURE_REVISION not in str(error):
+                raise
+        return await self._client.post_request(endpoint, "kv/txn", {"success": [BARRIER, *reads]})
 
     async def confirm_revisions(
         self, source: str, keys: Sequence[str], revision: int, expected: Mapping[str, int]
@@ -49,11 +64,10 @@ class RevisionCheck:
 
         async def compare_with_member(endpoint: str) -> None:
             try:
-                response = await self._client.post_request(endpoint, "kv/txn", {"success": reads})
-                if _decode_revisions(response) == expected:
+                if _decode_revisions(await self._read_keys(endpoint, reads)) == expected:
                     return
             except UnavailableError as error:
-                if "future revision" not in str(error):
+                if _FUTURE_REVISION not in str(error):
                     raise
             dissenters.append(endpoint)
             raise UnavailableError(f"etcd at {endpoint} has other revisions")

@@ -17,7 +17,7 @@ from refbank.storage.etcd_client import (
     RequestRejectedError,
     ResponseTooLargeError,
 )
-from refbank.storage.etcd_revisions import RevisionCheck
+from refbank.storage.etcd_revisions import BARRIER, RevisionCheck
 from refbank.storage.metadata import (
     Record,
     TransactionResult,
@@ -27,9 +27,6 @@ from refbank.storage.metadata import (
 
 _VALUE_FORMAT_VERSION = 1
 _HEADER_BYTES = 9
-# Deleting this absent key orders a transaction through the Raft log without a new revision.
-# etcd 3.4 can answer a read-only transaction with stale data.
-_BARRIER_KEY = "barrier"
 
 _PAGE_KEY_COUNT = 500  # at most; fewer after a ResponseTooLargeError
 
@@ -89,7 +86,8 @@ def encode_transaction(
     return {
         "compare": [_encode_condition(*item) for item in (conditions or {}).items()],
         "success": [
-            *({"request_delete_range": _encode_range(key)} for key in (_BARRIER_KEY, *deletes)),
+            BARRIER,
+            *({"request_delete_range": _encode_range(key)} for key in deletes),
             *(
                 {"request_put": {"key": key.encode(), "value": _encode_value(key, value)}}
                 for key, value in (puts or {}).items()

@@ -54,6 +54,12 @@ from refbank.server.api.routes import NODES, PART_TYPE, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.signed_removals import SignedRemovalApi
+from refbank.server.api.slow_nodes import (
+    abandon_when_slow,
+    is_ledger_path,
+    list_usable_holders,
+    refuse_over_slow_link,
+)
 from refbank.server.api.stations import StationApi
 from refbank.server.api.status_page import adapt_refusal
 from refbank.server.api.upload_queue import UploadQueue
@@ -116,8 +122,10 @@ async def _list_members_in_scope(
         return group
     if endpoint.path == PIECES_PATH:
         holders = [m for m in group if m.url == request.query.get("holder_url")]
-        if holders := node.peers.list_writable(holders):
+        if holders := list_usable_holders(node.peers, holders, request):
             return holders
+    elif is_ledger_path(endpoint.path) and node.peers.is_slow(node.peers.member):
+        return node.peers.list_preferred(group)
     return group if node.disk.can_write else node.peers.list_writable(group) or group
 
 
@@ -146,10 +154,11 @@ def _create_handler(
             part_type = request.match_info.get("part_type")
             request[RESERVATION_KEY] = Reservation(budget, credential.credential_id, part_type)
         if endpoint.scope != "any":
+            refuse_over_slow_link(node.peers, request)
             members = await _list_members_in_scope(node, endpoint, request)
             if node.peers.member not in members:
                 members = random.sample(members, len(members))
-                members = node.peers.list_writable(members) or node.peers.list_admitted(members)
+                members = node.peers.list_preferred(members) or node.peers.list_admitted(members)
                 body = await read_body(request, endpoint.max_body_bytes)
                 return await forward_request(node, request, members, body)
         if endpoint.path in QUEUED_PATHS:
@@ -157,7 +166,10 @@ def _create_handler(
         # Internal handlers watch the disk themselves, and a scoring connection outlives a stall.
         if endpoint.roles == NODES or endpoint.is_long_lived or endpoint.path == SHARD_SCORES_PATH:
             return await endpoint.handler(request)
-        return await node.disk.watch_request(endpoint.handler(request))
+        call = node.disk.watch_request(endpoint.handler(request))
+        if endpoint.scope == "any":
+            return await call
+        return await abandon_when_slow(node.peers, request, endpoint.path, call)
 
     async def create_response(request: web.Request) -> web.StreamResponse:
         started_at = time.perf_counter()

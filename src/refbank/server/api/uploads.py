@@ -38,6 +38,7 @@ from refbank.server.api.requests import (
     send_continue,
 )
 from refbank.server.api.routes import CONTRIBUTORS, NODES, PART_TYPE, Endpoint
+from refbank.server.api.slow_nodes import list_usable_holders
 from refbank.server.api.staged_uploads import StagedUploads, UploadKey
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
@@ -118,10 +119,12 @@ class UploadApi:
         if holder is not None:
             start_background_task(self._call_holder("DELETE", key, holder), "releasing an upload")
 
-    def _find_other_holder(self, url: str | None) -> Member | None:
+    def _find_other_holder(self, request: web.Request, url: str | None) -> Member | None:
         peers, catalog = self._node.peers, self._node.catalog
         members = [m for m in catalog.list_members() if m.url == url and m != peers.member]
-        return next((m for m in peers.list_writable(members) if m.group is not None), None)
+        return next(
+            (m for m in list_usable_holders(peers, members, request) if m.group is not None), None
+        )
 
     @contextlib.asynccontextmanager
     async def open_body(self, request: web.Request) -> AsyncIterator[memoryview]:
@@ -134,7 +137,9 @@ class UploadApi:
             else:
                 key = (credential_id, query.upload_id)
                 body = await stack.enter_async_context(
-                    self._open_staged_body(request, key, self._find_other_holder(query.holder_url))
+                    self._open_staged_body(
+                        request, key, self._find_other_holder(request, query.holder_url)
+                    )
                 )
             async with request.app[UPLOAD_QUEUE_KEY].hold_slot(credential_id):
                 yield body

@@ -1,58 +1,88 @@
-"""Writes a response's body to a blob. A worker process imports this module, so it stays light."""
+"""Writes another node's blob to the disk. A worker process imports it, so it stays light."""
 
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Mapping
-from contextlib import closing
+import math
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from contextlib import aclosing, closing
 from pathlib import Path
 
-import aiohttp
 import uvloop
 
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.transport import Transport
+from refbank.replication.hedged_reads import SourceRates, read_hedged
 from refbank.storage.blobs import BlobWriter
 
 SIZE_HEADER = "Refbank-Blob-Bytes"  # not Content-Length, since a corrupt blob ends early
-TRANSFER_TIMEOUT_SECONDS, IDLE_TIMEOUT_SECONDS = 3600.0, 60.0
+_TRANSFER_TIMEOUT_SECONDS, _IDLE_TIMEOUT_SECONDS = 3600.0, 60.0
 _WRITE_BYTES = 2**20
 
 
-async def write_response(response: aiohttp.ClientResponse, directory: Path, digest: str) -> None:
-    """Store the body durably. Raises UnavailableError unless it matches `digest`."""
-    with closing(await asyncio.to_thread(BlobWriter, directory)) as writer:
-        buffer = bytearray()
-        async for chunk in response.content.iter_any():
-            buffer += chunk
-            if len(buffer) >= _WRITE_BYTES:
-                await asyncio.to_thread(writer.write, memoryview(buffer))
-                buffer = bytearray()
-        await asyncio.to_thread(writer.write, memoryview(buffer))
-        await asyncio.to_thread(writer.commit, digest)
+_worker_rates = SourceRates()
+
+
+class BlobTooLargeError(Exception):
+    def __init__(self, url: str, size_bytes: int) -> None:
+        super().__init__(f"the blob at {url} has {size_bytes} bytes")
+        self.url, self.size_bytes = url, size_bytes
+
+
+async def write_blob(
+    transport: Transport,
+    urls: Sequence[str],
+    path: str,
+    directory: Path,
+    digest: str,
+    rates: SourceRates,
+    max_bytes: float = math.inf,
+) -> None:
+    """Store the blob durably. Raises UnavailableError unless it matches `digest`.
+
+    The other `urls` are read only if the first is late.
+    """
+
+    async def read_source(url: str, offset: int) -> AsyncGenerator[bytes]:
+        async with transport.open_response(
+            url,
+            "GET",
+            path,
+            headers={"Range": f"bytes={offset}-"} if offset else None,
+            timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
+            idle_timeout_seconds=_IDLE_TIMEOUT_SECONDS,
+        ) as response:
+            if (size_bytes := int(response.headers.get(SIZE_HEADER, 0))) > max_bytes:
+                response.close()
+                raise BlobTooLargeError(url, size_bytes)
+            async for chunk in response.content.iter_any():
+                yield chunk
+
+    async with aclosing(read_hedged(read_source, urls, 0, rates)) as chunks:
+        buffer = bytearray(await anext(chunks, b""))  # A source may lack the blob.
+        with closing(await asyncio.to_thread(BlobWriter, directory)) as writer:
+            async for chunk in chunks:
+                buffer += chunk
+                if len(buffer) >= _WRITE_BYTES:
+                    await asyncio.to_thread(writer.write, memoryview(buffer))
+                    buffer = bytearray()
+            await asyncio.to_thread(writer.write, memoryview(buffer))
+            await asyncio.to_thread(writer.commit, digest)
 
 
 def download_blob(
-    url: str,
+    headers_by_url: Mapping[str, Mapping[str, str]],
     path: str,
-    headers: Mapping[str, str],
     ca_certificate: Path | str | None,
     directory: Path,
     digest: str,
 ) -> str | None:
-    """Return the reason if the node at `url` did not deliver the blob."""
+    """Return the reason if the node at the first URL did not deliver the blob."""
 
     async def download() -> None:
-        transport = Transport(lambda _: headers, ca_certificate, is_node=True)
+        transport = Transport(headers_by_url.__getitem__, ca_certificate, is_node=True)
         try:
-            async with transport.open_response(
-                url,
-                "GET",
-                path,
-                timeout_seconds=TRANSFER_TIMEOUT_SECONDS,
-                idle_timeout_seconds=IDLE_TIMEOUT_SECONDS,
-            ) as response:
-                await write_response(response, directory, digest)
+            await write_blob(transport, [*headers_by_url], path, directory, digest, _worker_rates)
         finally:
             await transport.close()
 

@@ -8,19 +8,19 @@ from __future__ import annotations
 
 import asyncio
 import shutil
+import time
 from collections import defaultdict
+from collections.abc import Sequence
 from pathlib import Path
 
 from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.errors import UnavailableError
+from refbank.lateness import EXPECTED_BYTES_PER_SECOND, Deadline
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.transport import Transport
-from refbank.server.archive.blob_download import (
-    IDLE_TIMEOUT_SECONDS,
-    SIZE_HEADER,
-    TRANSFER_TIMEOUT_SECONDS,
-    write_response,
-)
+from refbank.replication.hedged_reads import SourceRates
+from refbank.server.archive.blob_download import BlobTooLargeError, write_blob
+from refbank.server.concurrency import Signal
 from refbank.server.workers.pool import WorkerPool
 
 CACHE_RESERVE_BYTES = 2**28  # that cached bases leave free, for deltas and the node's own files
@@ -35,44 +35,63 @@ class Downloader:
         # So has each source URL, so that it does not wait for a node with a slow link.
         self._delta_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
         self._base_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
-        self._base_turn = asyncio.Lock()
+        self.rates = SourceRates()
+        self._base_queue, self._base_ended = asyncio.Lock(), Signal()
+        self._cached_bases: dict[Deadline, int] = {}  # the size of each running download
 
     async def download_blob(
-        self, url: str, path: str, directory: Path, digest: str, *, is_cache: bool
+        self, urls: Sequence[str], path: str, directory: Path, digest: str, *, is_cache: bool
     ) -> None:
-        """Raises UnavailableError or NotFoundError; with `is_cache`, InsufficientSpaceError."""
-        async with self.transport.open_response(
-            url,
-            "GET",
-            path,
-            timeout_seconds=TRANSFER_TIMEOUT_SECONDS,
-            idle_timeout_seconds=IDLE_TIMEOUT_SECONDS,
-        ) as response:
-            size = int(response.headers.get(SIZE_HEADER, 0))  # Release 0.3.0 sends none.
-            if size <= (_MAX_INLINE_BYTES if is_cache else _MAX_UPLOAD_BYTES):
-                return await write_response(response, directory, digest)
-            response.close()
+        """Download from the first of `urls`, and continue at another if that is late.
+
+        Raises UnavailableError or NotFoundError; with `is_cache`, InsufficientSpaceError.
+        """
+        max_bytes = _MAX_INLINE_BYTES if is_cache else _MAX_UPLOAD_BYTES
+        try:
+            return await write_blob(
+                self.transport, urls, path, directory, digest, self.rates, max_bytes
+            )
+        except BlobTooLargeError as error:
+            url, size_bytes = error.url, error.size_bytes
 
         async def download_in_worker(workers: WorkerPool) -> None:
-            headers, certificate = self.transport.create_headers(url), self.transport.ca_certificate
+            headers = {key: self.transport.create_headers(key) for key in (url, *urls)}
             function_name = "refbank.server.archive.blob_download:download_blob"
-            arguments = url, path, headers, certificate, directory, digest
+            arguments = headers, path, self.transport.ca_certificate, directory, digest
             if failure := await workers.run_function(str(directory), function_name, *arguments):
                 raise UnavailableError(failure)
 
-        if size <= _MAX_UPLOAD_BYTES:
+        if size_bytes <= _MAX_UPLOAD_BYTES:
             return await download_in_worker(self._delta_workers[url])
         if not is_cache:
             return await download_in_worker(self._base_workers[url])
-        # One at a time: the first bank is then ready sooner, and the free space is known.
-        async with self._base_turn:
-            free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory)).free
-            if size + CACHE_RESERVE_BYTES > free_bytes:
+        deadline = await self._reserve_cached_base(directory, digest, size_bytes)
+        try:
+            return await download_in_worker(self._base_workers[url])
+        finally:
+            del self._cached_bases[deadline]
+            self._base_ended.notify()
+
+    async def _reserve_cached_base(self, directory: Path, digest: str, size_bytes: int) -> Deadline:
+        """Wait until the earlier bases are complete or late, so the first bank is ready sooner."""
+        async with self._base_queue:
+            while deadlines := [d for d in self._cached_bases if not d.is_late(time.monotonic())]:
+                seconds = deadlines[0].late_at - time.monotonic()
+                await self._base_ended.wait_after(self._base_ended.count, seconds)
+            running_bytes = sum(self._cached_bases.values())
+            free_bytes = (
+                await asyncio.to_thread(shutil.disk_usage, directory)
+            ).free - running_bytes
+            if size_bytes + CACHE_RESERVE_BYTES > free_bytes:
                 raise InsufficientSpaceError(
                     f"the disk has {free_bytes / 1e6:,.0f} MB free; blob {digest} needs "
-                    f"{size / 1e6:,.0f} MB, and must leave {CACHE_RESERVE_BYTES / 1e6:,.0f} MB"
+                    f"{size_bytes / 1e6:,.0f} MB, and must leave "
+                    f"{CACHE_RESERVE_BYTES / 1e6:,.0f} MB"
                 )
-            return await download_in_worker(self._base_workers[url])
+            deadline = Deadline(now := time.monotonic())
+            deadline.start_step(size_bytes / EXPECTED_BYTES_PER_SECOND, now)
+            self._cached_bases[deadline] = size_bytes
+            return deadline
 
     async def stop_idle_workers(self, idle_seconds: float = 600.0) -> None:
         for workers in [*self._delta_workers.values(), *self._base_workers.values()]:

@@ -158,11 +158,23 @@ class BlobFetcher:
         named = [m for m in self._catalog.list_members() if m.node_id == source_id]
         holders = named + rank_members([m for m in group if m not in named], digest + own.node_id)
         writable = self._peers.list_writable(holders)
-        holders.sort(key=lambda m: (self._peers.get_state(m) is None, m not in writable))
+        # A slow node that is named may be the only one that has the blob.
+        holders.sort(
+            key=lambda m: (
+                self._peers.get_state(m) is None,
+                m not in writable,
+                self._peers.is_slow(m) and m not in named,
+            )
+        )
         sources = [(member, False) for member in holders if member.node_id != own.node_id]
         # In a plant, one node fetches each blob over the WAN link and passes it on.
         relay = next(iter(self._peers.list_writable(self._list_plant_nodes())), own)
         return sources if relay.node_id == own.node_id else [(relay, True), *sources]
+
+    def _list_other_urls(self, member: Member, digest: str) -> list[str]:
+        """Return where a late download from `member` may continue."""
+        holders = [m for m, is_relay in self._list_sources(digest, None) if not is_relay]
+        return [m.url for m in holders if m != member and self._peers.get_state(m)]
 
     def _list_plant_nodes(self) -> list[Member]:
         part_type, site = self._catalog.part_types.get(self._part_type), self._peers.member.site
@@ -195,6 +207,11 @@ class BlobFetcher:
             compute_max_blob_bytes, part_type, self._blobs, head.digest if head else ""
         )
         remote = RemoteBlob(self._downloader.transport, member.url, path, max_bytes)
+        if not is_relay:
+            remote.other_urls, remote.rates = (
+                self._list_other_urls(member, digest),
+                self._downloader.rates,
+            )
         download = self.downloads[digest]
         if is_relay:
             await retry_while_pending(lambda: download.fetch_blob(remote))
@@ -204,7 +221,7 @@ class BlobFetcher:
     async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
         part_type = self._catalog.part_types.get(self._part_type)
         await self._downloader.download_blob(
-            member.url,
+            [member.url, *self._list_other_urls(member, digest)],
             f"/internal/part-types/{self._part_type}/blobs/{digest}",
             self._blobs.directory,
             digest,

@@ -76,6 +76,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     members_revision: int = 0  # of its catalog
     awaits_witnesses: bool = False  # see witness_wait.py
     delay_seconds: float = 0.0  # of its disk or its link; see delays.py
+    has_link_delay: bool = False
     # The part types whose merge on this node is late, each with whether it lacks CPU time.
     late_merges: dict[str, bool] = {}
 
@@ -196,6 +197,10 @@ class Peers:
         group = self._catalog.list_group(member.group)
         delays = [s.delay_seconds for m in self.list_writable(group) if (s := self.get_state(m))]
         return state.delay_seconds >= compute_max_delay(delays, len(group))
+
+    def has_slow_link(self, member: Member) -> bool:
+        state = self.get_state(member)
+        return state is not None and state.has_link_delay and self.is_slow(member)
 
     def list_preferred(self, members: Iterable[Member]) -> list[Member]:
         """Return the writable `members` that are not slow."""

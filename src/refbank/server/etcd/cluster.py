@@ -2,8 +2,14 @@
 
 from __future__ import annotations
 
+import asyncio
+from collections.abc import Sequence
+
 import msgspec
 
+from refbank.errors import UnavailableError
+from refbank.quorum import is_majority
+from refbank.server.etcd.failures import LogPosition
 from refbank.storage.etcd_client import EtcdClient, Json
 from refbank.storage.etcd_store import encode_transaction
 
@@ -34,6 +40,21 @@ class EtcdCluster:
 
         response = await self._client.call_any_member(read_from_member, is_idempotent=True)
         return decode_members(response)
+
+    async def read_position(self, client_urls: Sequence[str]) -> LogPosition:
+        """Return a revision that a majority has reached within the entries up to the index.
+
+        `client_urls` are those of all voters but one. etcd reads its revision before its index.
+        """
+        requests = (self._client.post_request(url, "maintenance/status", {}) for url in client_urls)
+        results = await asyncio.gather(*requests, return_exceptions=True)
+        statuses = [result for result in results if isinstance(result, dict)]
+        if not is_majority(len(statuses), len(client_urls) + 1):
+            raise UnavailableError(f"only {len(statuses)} other etcd members report their position")
+        return LogPosition(
+            max(int(status.get("raftIndex", 0)) for status in statuses),
+            min(int(status["header"].get("revision", 0)) for status in statuses),
+        )
 
     async def _change_members(self, action: str, body: Json) -> Json:
         return await self._client.call_any_member(

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import itertools
 import re
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -53,6 +52,14 @@ class EtcdFailure:
     is_timeout: bool = False  # The process did not exit, but stopped answering.
 
 
+@dataclass(frozen=True)
+class LogPosition:
+    """An index of the Raft log, and a revision of the database."""
+
+    index: int
+    revision: int
+
+
 def describe_failure(failure: EtcdFailure) -> str:
     advice = {
         "version": "install the etcd release that the other voting nodes run",
@@ -98,16 +105,14 @@ def may_discard_directory(cause: FailureCause, *, holds_votes: bool) -> bool:
     return cause == "corruption" or (cause == "unknown" and not holds_votes)
 
 
-def is_following_log(index_samples: Sequence[tuple[int, int] | None]) -> bool:
-    """Return whether each (committed, applied) sample has applied more than the last committed.
+def has_skipped_writes(before: LogPosition, others: LogPosition, after: LogPosition) -> bool:
+    """Return whether a member has passed log entries without executing the writes in them.
 
-    A member that does so has a working process, network and disk. If it still executes no
-    transaction, its database is at fault. A sample is None if the member did not answer.
+    `others` was read between this member's `before` and `after`. However slow a member is, it
+    counts an entry as applied only once its database has the entry's revision.
     """
-    samples = [sample for sample in index_samples if sample is not None]
-    return len(samples) == len(index_samples) > 1 and all(
-        applied > committed for (committed, _), (_, applied) in itertools.pairwise(samples)
-    )
+    has_passed = before.index < after.index and others.index <= after.index
+    return has_passed and before.revision == after.revision < others.revision
 
 
 def compute_restart_delay_seconds(restart_count: int) -> float:

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NoReturn
 from urllib.parse import urlsplit
 
@@ -23,9 +23,10 @@ from refbank.server.config import NodeConfig
 from refbank.server.etcd.cluster import EtcdCluster, RaftMember, decode_members
 from refbank.server.etcd.failures import (
     EtcdFailure,
+    LogPosition,
     compute_restart_delay_seconds,
     describe_failure,
-    is_following_log,
+    has_skipped_writes,
     may_discard_directory,
 )
 from refbank.server.etcd.peer_links import PeerLinks
@@ -181,6 +182,18 @@ class EtcdMember:
             problems.append(Problem("etcd_failing", self._config.node_id, self._failure))
         return problems
 
+    async def transfer_leadership(self, successors: Sequence[Member]) -> None:
+        """If this member is the leader, pass that role to the first of `successors` that votes."""
+        if (etcd := self._etcd) is None:
+            return
+        with contextlib.suppress(UnavailableError):  # etcd refuses unless it is the leader.
+            members = decode_members(await etcd.post_request("cluster/member/list", {}))
+            ids = {member.peer_url: member.member_id for member in members if not member.is_learner}
+            if successor := next((m for m in successors if m.etcd_peer_url in ids), None):
+                body = {"targetID": ids[str(successor.etcd_peer_url)]}
+                await etcd.post_request("maintenance/transfer-leadership", body)
+                logger.info("this node is slow, so node %s now leads etcd", successor.node_id)
+
     async def run_member(self, set_admitted: Callable[[bool], None]) -> NoReturn:
         """Keep etcd running. Raises StaleDiskError if the member must be replaced."""
         self._exit_count = 0
@@ -264,29 +277,38 @@ class EtcdMember:
         raise UnavailableError("a majority has resumed on an old disk without this member")
 
     async def _watch_responsiveness(self, etcd: EtcdProcess) -> EtcdFailure:
-        """Promote this member if it is a learner. Return once it alone keeps failing."""
+        """Promote this member if it is a learner. Return once it alone keeps failing.
+
+        A member that executes the log's writes is only slow, and keeps running.
+        """
         # Elapsed time alone would also count a pause of the whole machine as a failure.
-        responsive_at = time.monotonic()
-        index_samples: list[tuple[int, int] | None] = []  # one for each failure
+        responsive_at, failure_count = time.monotonic(), 0
         # The timeout doubles, so that a learner on a slow link finally receives its snapshot.
         timeout_seconds = MAX_FAILURE_SECONDS * 2**self._timeout_count
+        before: LogPosition | None = None
+        others: LogPosition | None = None
         while (
-            len(index_samples) < _MIN_FAILURE_COUNT
-            or time.monotonic() - responsive_at < timeout_seconds
+            failure_count < _MIN_FAILURE_COUNT or time.monotonic() - responsive_at < timeout_seconds
         ):
             await asyncio.sleep(1.0 if self._is_verified else _POLL_INTERVAL_SECONDS)
             if self._is_verified or not await self._is_failing_alone(etcd):
-                responsive_at, index_samples = time.monotonic(), []
-            else:
-                index_samples.append(await etcd.read_log_indexes())
+                responsive_at, failure_count, before = time.monotonic(), 0, None
+                continue
+            failure_count += 1
+            with contextlib.suppress(UnavailableError):
+                own = await etcd.read_position()
+                if before and others and has_skipped_writes(before, others, own):
+                    message = f"it has passed revision={others.revision} without executing it"
+                    return EtcdFailure("corruption", message, is_timeout=True)
+                if before and own.revision > before.revision:
+                    responsive_at, failure_count = time.monotonic(), 0
+                before, others = own, None
+                urls = [str(peer.etcd_client_url) for peer in self._list_other_voters()]
+                others = await self._cluster.read_position(urls)
         self._timeout_count += 1
-        # A restart comes first: it cures a process that merely hangs.
-        is_corrupt = self._timeout_count > 1 and is_following_log(
-            index_samples[-_MIN_FAILURE_COUNT:]
-        )
         message = f"it executed nothing for {timeout_seconds:g} s while the others had a quorum"
         logger.warning("stopping etcd: %s", message)
-        return EtcdFailure("corruption" if is_corrupt else "unknown", message, is_timeout=True)
+        return EtcdFailure("unknown", message, is_timeout=True)
 
     async def _check_own_member(self) -> RaftMember:
         """Return this node's entry in etcd's list. Raises StaleDiskError if the log is not its."""

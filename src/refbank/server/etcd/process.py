@@ -19,7 +19,7 @@ from blake3 import blake3
 from refbank.errors import ConflictError, UnavailableError
 from refbank.protocol.config_files import read_text_file
 from refbank.server.config import NodeConfig
-from refbank.server.etcd.failures import EtcdFailure, classify_exit
+from refbank.server.etcd.failures import EtcdFailure, LogPosition, classify_exit
 from refbank.server.etcd.version import find_etcd_program
 from refbank.server.identity.label import label_etcd_directory, load_identity
 from refbank.server.rejoin.state import EtcdOrigin
@@ -32,7 +32,7 @@ ETCD_DIRECTORY_NAME = "etcd"
 _CLIENT_SOCKET_NAME, _PEER_SOCKET_NAME = "client:0", "peer:0"
 _SOCKET_DIRECTORY_PREFIX = "refbank-etcd-"
 _MAX_SOCKET_PARENT_BYTES = 70  # The path of a socket is limited to 104 bytes.
-_STOP_TIMEOUT_SECONDS = _STATUS_TIMEOUT_SECONDS = 1.0
+_STOP_TIMEOUT_SECONDS = 1.0
 _MAX_LOGGED_LINE_COUNT = 40
 _MAX_KEPT_LINE_COUNT = 10_000  # A crash dumps the stack of every goroutine.
 
@@ -148,13 +148,11 @@ class EtcdProcess:
             return False
         return True
 
-    async def read_log_indexes(self) -> tuple[int, int] | None:
-        """Return the committed and applied indexes of the Raft log, or None without an answer."""
-        try:
-            status = await self.post_request("maintenance/status", {}, _STATUS_TIMEOUT_SECONDS)
-        except UnavailableError:
-            return None
-        return int(status.get("raftIndex", 0)), int(status.get("raftAppliedIndex", 0))
+    async def read_position(self) -> LogPosition:
+        """Return the applied index, and a revision that includes all entries up to it."""
+        index = (await self.post_request("maintenance/status", {})).get("raftAppliedIndex", 0)
+        header = (await self.post_request("maintenance/status", {}))["header"]
+        return LogPosition(int(index), int(header.get("revision", 0)))
 
     async def wait_for_exit(self) -> EtcdFailure:
         """Consume etcd's output until it exits."""

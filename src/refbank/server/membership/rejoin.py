@@ -25,6 +25,7 @@ from refbank.protocol.messages import Member, Problem
 from refbank.protocol.transport import Transport
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch
+from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import run_periodically
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, NodeConfig
 from refbank.server.etcd.cluster import EtcdCluster
@@ -69,7 +70,7 @@ class Rejoin:
 
         A stale voter calls `repeat_decisions` while it still has its old etcd directory.
         """
-        self._repeat_decisions = repeat_decisions
+        self._repeat_decisions, self._get_members = repeat_decisions, get_members
         self._config, self._metadata, self._repair_blobs = config, metadata, repair_blobs
         self._marker_path = config.data_directory / BOOTSTRAP_MARKER_NAME
         has_etcd_data = bool(list_directory(config.data_directory / ETCD_DIRECTORY_NAME))
@@ -135,6 +136,11 @@ class Rejoin:
 
     def list_sqlite_problems(self) -> list[Problem]:
         return self._sqlite_check.list_problems() if self._sqlite_check else []
+
+    async def yield_leadership(self, peers: Peers) -> None:
+        """Every transaction waits for the disk and the link of etcd's leader."""
+        if self._etcd_member is not None and peers.is_slow(peers.member):
+            await self._etcd_member.transfer_leadership(peers.list_preferred(self._get_members()))
 
     async def add_member(self, member: Member, revision: int | None = None) -> None:
         await self._membership.add_member(member, revision)

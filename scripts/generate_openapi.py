@@ -23,6 +23,7 @@ from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
 from refbank.protocol.packs import PackSummary
 from refbank.protocol.removed_rows import RemovedRowsQuery, RemovedRowsResponse
 from refbank.protocol.replication import HeadQuery, HeadResponse
@@ -326,6 +327,12 @@ OPERATIONS = {
         "not. With the last response's cursor, wait up to wait_seconds for a change.",
         RemovedRowsResponse,
         query=RemovedRowsQuery,
+    ),
+    "check_outage": Operation(
+        "Ask a node without a quorum whether it can serve its head, and for a station's deposited "
+        "floor. With floor_version, raise that deposit.",
+        OutageCheck,
+        OutageCheckRequest,
     ),
     "send_replica_blob": Operation(
         "Read a manifest, router or shard segment of a recent version. With the header "

@@ -31,6 +31,7 @@ STATION_CHANGES = {
         "stations/{station_id}/withdrawn-approvals",
         "station-reports/{station_id}",
         "replica/reports/{station_id}",
+        "replica/outage-checks",
     )
 }
 

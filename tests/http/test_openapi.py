@@ -174,6 +174,7 @@ def test_every_operation_answers_as_described(
     call("remove_member", node_id=member.node_id)
 
     call("wait_for_removed_rows", **door)
+    assert call("check_outage", {"station_id": "s1"}, **door)["can_serve_head"]
     call("send_replica_blob", **door, digest=call("wait_for_head", **door)["digest"])
     call("create_part_type", {"dimension": 16}, part_type="hood")
     call("resize_part_type", {"capacity": 30}, part_type="hood")

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Iterable, Mapping
 
@@ -14,6 +15,7 @@ from refbank.protocol.failover import select_error
 from refbank.protocol.heads import InvalidHeadError, verify_head
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Route
+from refbank.protocol.outage_checks import OUTAGE_CHECKS_RESOURCE, OutageCheck, OutageCheckRequest
 from refbank.protocol.replication import HeadResponse
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.quorum import is_majority
@@ -64,14 +66,14 @@ async def _request_head(
     return (head.version, head.digest), [source.url for source in response.sources]
 
 
-async def survey_heads(
+async def poll_heads(
     connection: Connection,
     part_type: str,
     part_type_id: str | None,
     site: str | None,
     timeout_seconds: float,
-) -> tuple[int, str]:
-    """Return the highest (version, digest) of the endpoints, and of the nodes that those name.
+) -> dict[str, tuple[int, str]]:
+    """Return by URL the (version, digest) of the endpoints, and of the nodes that those name.
 
     It waits for every node until the timeout, since the first to answer may be stale. Raises
     UnavailableError if none answers with a head, unless one reports the token's revocation.
@@ -79,7 +81,7 @@ async def survey_heads(
     deadline = time.monotonic() + timeout_seconds
     query = {"site": site, "part_type_id": part_type_id}
     tasks: dict[str, asyncio.Task[_Answer]] = {}
-    heads: list[tuple[int, str]] = []
+    heads: dict[str, tuple[int, str]] = {}
     errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
 
     def start_requests(urls: Iterable[str]) -> set[asyncio.Task[_Answer]]:
@@ -106,11 +108,31 @@ async def survey_heads(
                         AuthenticationError(str(error)) if is_revocation(error) else refusal
                     )
                 else:
-                    heads.append(head)
+                    heads[next(url for url in tasks if tasks[url] is task)] = head
                     pending |= start_requests(urls)
     finally:
         await cancel_tasks(tasks.values())
     if not heads:
         invalid_heads = [error for error in errors if isinstance(error, InvalidHeadError)]
         raise select_error(list(filter(is_revocation, errors)) or invalid_heads or errors)
-    return max(heads)
+    return heads
+
+
+async def check_outage(
+    connection: Connection,
+    part_type: str,
+    urls: Iterable[str],
+    request: OutageCheckRequest,
+    timeout_seconds: float,
+) -> dict[str, OutageCheck]:
+    """Return the answers by URL. A node that fails, or runs release 0.5.0, has none."""
+    checks, path = {}, format_path(part_type, OUTAGE_CHECKS_RESOURCE)
+
+    async def request_check(url: str) -> None:
+        with contextlib.suppress(RefbankError, ValueError):
+            checks[url] = await connection.transport.request_json(
+                url, "POST", path, OutageCheck, message=request, timeout_seconds=timeout_seconds
+            )
+
+    await asyncio.gather(*map(request_check, urls))
+    return checks

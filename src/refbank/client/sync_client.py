@@ -160,6 +160,8 @@ class Client:
 
     check_reachability = _make_blocking(AsyncClient.check_reachability)
     confirm_revocation = _make_blocking(AsyncClient.confirm_revocation)
+    check_outage = _make_blocking(AsyncClient.check_outage)
+    poll_heads = _make_blocking(AsyncClient.poll_heads)
     survey_heads = _make_blocking(AsyncClient.survey_heads)
     fetch_cluster_identity = _make_blocking(AsyncClient.fetch_cluster_identity)
     score_patches = _make_blocking(AsyncClient.score_patches)

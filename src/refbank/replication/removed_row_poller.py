@@ -63,6 +63,7 @@ class RemovedRowPoller:
         """Without `public_key`, as for a token of release 0.2.0, no signature is verified."""
         self._transport, self._part_type, self._list_urls = transport, part_type, list_urls
         self._public_key, self._site = public_key, site
+        self.observe_node: Callable[[str, bool], None] = lambda url, has_quorum: None
         self._cursor: str | None = None
         self._last_url: str | None = None  # of the node that sent `_cursor`
         self._source_urls: list[str] = []
@@ -184,6 +185,7 @@ class RemovedRowPoller:
                         self._penalize_node(url)
                         continue
                     self._cursor, self._last_url = response.cursor, url
+                    self.observe_node(url, has_quorum)
                     self._source_urls = [s.url for s in response.sources] or self._source_urls
                     if is_complete and has_quorum:
                         self._penalties.pop(url, None)

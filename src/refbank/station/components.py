@@ -33,6 +33,7 @@ from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.deletion_record import DeletionRecord
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
+from refbank.station.inspection.floor_deposits import FloorDeposits
 from refbank.station.inspection.inspector import Inspector
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
@@ -107,12 +108,15 @@ class Components:
             self.synchronizer = Synchronizer(
                 self.database, self.reference_set, self.binding, self._heads, limits, clock
             )
+            deposits = FloorDeposits(self.bank, station_id)
+            self._floor.announce_version = deposits.announce_floor
             self.opening_check = OpeningCheck(
                 self.bank,
                 self.binding,
                 self._floor,
                 self.paths,
                 self.removals,
+                deposits,
                 trust_stored_version=options.trust_stored_version,
             )
             try:
@@ -125,7 +129,7 @@ class Components:
                     self.paths.close()
                     shutil.rmtree(directory / "replica", ignore_errors=True)
                 raise
-            self.removals.start()
+            self.removals.start(deposits.observe_node)
             self.opening_check.start()
             stack.callback(self.opening_check.close)
             self._heads.start()

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import threading
+from collections.abc import Callable
 from pathlib import Path
 
 from refbank.errors import NotFoundError
@@ -16,6 +17,7 @@ class VersionFloor:
     """Thread-safe."""
 
     def __init__(self, path: Path) -> None:
+        self.announce_version: Callable[[int], None] = lambda version: None  # before it is stored
         self._path, self._lock = path, threading.Lock()
         self._writer = DiskWorker("store the version floor")
         # None if unknown, after a lost disk; version 0 if the nodes named an empty bank.
@@ -28,12 +30,17 @@ class VersionFloor:
     def version(self) -> int:
         return (self.value or (0, ""))[0]
 
+    @property
+    def stored_value(self) -> tuple[int, str] | None:
+        return self._stored_value
+
     def _get_stored_version(self) -> int:
         return (self._stored_value or (-1, ""))[0]
 
     def _store_version(self, version: int, digest: str, timeout_seconds: float | None) -> None:
         def write_file() -> None:
             if version > self._get_stored_version():
+                self.announce_version(version)
                 trigger_failpoint("station-before-floor-write")
                 write_state_file(self._path, (version, digest))
                 self._stored_value = (version, digest)
@@ -102,7 +109,7 @@ class VersionFloor:
     def has_unstored_head(self) -> bool:
         return self.value is not None and self.value[0] > self._get_stored_version()
 
-    def withdraw_head(self) -> None:
+    def reset_to_stored_version(self) -> None:
         """Return to the stored floor, which is at least the version of every verdict."""
         with self._lock:
             if self.has_unstored_head:

@@ -4,16 +4,18 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 
 from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import BaseCalls, create_message
-from refbank.client.head_survey import confirm_revocation, survey_heads
+from refbank.client.head_survey import check_outage, confirm_revocation, poll_heads
 from refbank.protocol.call_options import Priority, select_priority
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.limits import (
     validate_name,
 )
+from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
 from refbank.protocol.scores import ScoreQuery, ScoreResult, convert_excluded_ids
 from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.vectors import convert_to_array, convert_to_rows, quote_shape
@@ -91,6 +93,18 @@ class ScoringCalls(BaseCalls):
         async with self._get_scorer(part_type).outage_guard.guard_call():
             await self.fetch_cluster_identity(timeout_seconds=timeout_seconds)
 
+    async def poll_heads(
+        self,
+        part_type: str,
+        *,
+        part_type_id: str | None = None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> dict[str, tuple[int, str]]:
+        """Return by URL the (version, digest) of each node that answers. Needs no quorum."""
+        return await poll_heads(
+            self._connection, part_type, part_type_id, self._site, timeout_seconds
+        )
+
     async def survey_heads(
         self,
         part_type: str,
@@ -98,10 +112,22 @@ class ScoringCalls(BaseCalls):
         part_type_id: str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> tuple[int, str]:
-        """Return the highest (version, digest) among all nodes that answer. Needs no quorum."""
-        return await survey_heads(
-            self._connection, part_type, part_type_id, self._site, timeout_seconds
+        """Return the highest result of `poll_heads`."""
+        heads = await self.poll_heads(
+            part_type, part_type_id=part_type_id, timeout_seconds=timeout_seconds
         )
+        return max(heads.values())
+
+    async def check_outage(
+        self,
+        part_type: str,
+        urls: Iterable[str],
+        request: OutageCheckRequest,
+        *,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> dict[str, OutageCheck]:
+        """For a Station that restarts during an outage. Return the answers of `urls`."""
+        return await check_outage(self._connection, part_type, urls, request, timeout_seconds)
 
     async def confirm_revocation(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bool:
         """Return whether a majority of the endpoints report that this client's token is revoked."""

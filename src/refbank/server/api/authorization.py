@@ -35,6 +35,7 @@ _NODE_PROBLEM_KINDS = (
 )
 _FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, *PAGE_FILES})
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
+_STATION_PATHS = RELAYED_REPORT_PATH, PART_TYPE + "/replica/outage-checks"
 # A scoring token of any role may call these.
 _SCORING_PATHS = frozenset(
     {
@@ -92,7 +93,7 @@ def may_send_report(caller: Caller) -> bool:
 
 def _permits_scoring_token(caller: Caller, endpoint: Endpoint) -> bool:
     path = endpoint.path
-    is_station_call = path == RELAYED_REPORT_PATH or is_station_scoring_call(endpoint.method, path)
+    is_station_call = path in _STATION_PATHS or is_station_scoring_call(endpoint.method, path)
     return path in _SCORING_PATHS or (is_station_call and caller.credential.role == "station")
 
 

@@ -13,12 +13,19 @@ from refbank.protocol.confirmations import HeadConfirmation, sign_confirmation
 from refbank.protocol.credentials import check_replica_right, read_public_key
 from refbank.protocol.heads import read_statement
 from refbank.protocol.limits import validate_digest
+from refbank.protocol.outage_checks import OUTAGE_CHECKS_RESOURCE, OutageCheckRequest
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.removed_rows import REMOVED_ROWS_RESOURCE, RemovedRowsQuery
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.signatures import SigningKey
-from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, parse_parameters
-from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
+from refbank.server.api.requests import (
+    CREDENTIAL_KEY,
+    create_json_response,
+    parse_parameters,
+    read_message,
+)
+from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, PART_TYPE, Endpoint
+from refbank.server.distribution.outage_checks import OutageChecks
 from refbank.server.node import Node
 
 _CONFIRMATION_TIMEOUT_SECONDS = 2.0
@@ -31,6 +38,7 @@ def _format_subscriber_key(request: web.Request) -> str:
 class ReplicationApi:
     def __init__(self, node: Node) -> None:
         self._node, self._feed = node, node.head_feed
+        self._outage_checks = OutageChecks(node.coordinator, node.archives)
 
     def list_endpoints(self) -> list[Endpoint]:
         head, blob = PART_TYPE + "/replica/head", PART_TYPE + "/replica/blobs/{digest}"
@@ -39,6 +47,9 @@ class ReplicationApi:
             Endpoint("GET", head, self.wait_for_head, EVERYONE, is_long_lived=True),
             Endpoint("GET", blob, self.send_replica_blob, EVERYONE, is_long_lived=True),
             Endpoint("GET", removed, self.wait_for_removed_rows, EVERYONE, is_long_lived=True),
+            Endpoint(
+                "POST", f"{PART_TYPE}/{OUTAGE_CHECKS_RESOURCE}", self.check_outage, CONTRIBUTORS
+            ),
         ]
 
     def _find_previous_key(self, request: web.Request) -> SigningKey | None:
@@ -106,7 +117,17 @@ class ReplicationApi:
                 part_type, query.site, _format_subscriber_key(request)
             )
             response = msgspec.structs.replace(response, sources=sources)
+        self._outage_checks.expire_deposits()  # The response says whether there is a quorum.
         return create_json_response(response)
+
+    async def check_outage(self, request: web.Request) -> web.Response:
+        name, message = (
+            request.match_info["part_type"],
+            await read_message(request, OutageCheckRequest),
+        )
+        return create_json_response(
+            await self._outage_checks.check_outage(name, request[CREDENTIAL_KEY], message)
+        )
 
     async def send_replica_blob(self, request: web.Request) -> web.StreamResponse:
         check_replica_right(request[CREDENTIAL_KEY], request.match_info["part_type"])

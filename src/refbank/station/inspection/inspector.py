@@ -109,7 +109,7 @@ class Inspector:
             try:
                 return self.paths.run_on_paths(judge_on_path, options)
             except UnavailableError:
-                if not self.opening_check.withdraw_head_in_outage(options.timeout_seconds or 0.0):
+                if not self.opening_check.drop_head_in_outage(options.timeout_seconds or 0.0):
                     raise
                 return self.paths.run_on_paths(judge_on_path, options)
         except RefbankError:

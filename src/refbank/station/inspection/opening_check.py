@@ -13,6 +13,7 @@ from refbank.protocol.heads import InvalidHeadError
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
+from refbank.station.inspection.floor_deposits import FloorDeposits, select_required_head
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
@@ -27,7 +28,8 @@ logger = logging.getLogger(__name__)
 class OpeningCheck:
     """Raises the floor to the highest head that the nodes know, once. Thread-safe.
 
-    With `trust_stored_version`, the stored floor is enough while no node answers.
+    The stored floor is enough while no node can serve a higher head, if a node's deposit proves
+    that floor to be current. With `trust_stored_version`, it needs no proof and no answering node.
     """
 
     def __init__(
@@ -37,12 +39,13 @@ class OpeningCheck:
         floor: VersionFloor,
         paths: ScoringPaths,
         removals: RemovalTracker,
+        deposits: FloorDeposits,
         *,
         trust_stored_version: bool,
     ) -> None:
         self._bank = dataclasses.replace(bank, timeout_seconds=OPEN_TIMEOUT_SECONDS)
         self._binding, self._floor, self._paths = binding, floor, paths
-        self._removals = removals
+        self._removals, self._deposits = removals, deposits
         self._trusts_stored_version, self._is_complete = trust_stored_version, False
         self._stopping = threading.Event()
         self._thread = threading.Thread(target=self._run_loop, name="refbank-opening", daemon=True)
@@ -64,23 +67,30 @@ class OpeningCheck:
         except UnavailableError:
             if self._floor.value is None:  # After a lost disk, nothing bounds a stale node's error.
                 raise
-            self._adopt_head(self._survey_heads(), quorum_timeout_seconds)
+            self._adopt_head(self._find_required_head(), quorum_timeout_seconds)
             return
         head = (0, "") if manifest is None else (manifest.version, manifest.digest)
         self._adopt_head(head, quorum_timeout_seconds)
         if self._paths.replica is not None and manifest is not None:
             self._paths.replica.confirm_head(manifest.digest, started_at)
 
-    def _survey_heads(self) -> tuple[int, str]:
-        bank = self._bank
-        return bank.client.survey_heads(
+    def _find_required_head(self) -> tuple[int, str]:
+        """Ask every node. The station must have a stored floor."""
+        bank, stored = self._bank, self._floor.stored_value or (0, "")
+        heads = bank.client.poll_heads(
             bank.part_type, part_type_id=bank.part_type_id, timeout_seconds=OPEN_TIMEOUT_SECONDS
         )
+        if max(heads.values())[0] <= stored[0]:
+            return max(heads.values())
+        checks = self._deposits.fetch_checks(heads, OPEN_TIMEOUT_SECONDS)
+        return select_required_head(heads, checks, stored, self._trusts_stored_version)
 
     def _adopt_head(self, head: tuple[int, str], timeout_seconds: float) -> None:
         self._binding.check_identity(self._bank.client.get_cluster_identity(), timeout_seconds)
         has_replica = self._paths.replica is not None and self._paths.replica.has_stored_version
         self._floor.advance_to_head(*head, timeout_seconds, has_replica=has_replica)
+        if not self._trusts_stored_version:
+            self._deposits.start_deposits(self._floor.version)
         self._is_complete = True
 
     def record_failure(self, error: UnavailableError) -> None:
@@ -92,23 +102,23 @@ class OpeningCheck:
         if not is_trusted or isinstance(error, ForeignClusterError):
             return
         try:
-            self._adopt_head(self._survey_heads(), OPEN_TIMEOUT_SECONDS)
+            self._adopt_head(self._find_required_head(), OPEN_TIMEOUT_SECONDS)
         except (ForeignClusterError, InvalidHeadError, StalledDiskError) as refusal:
             logger.info("the station cannot adopt a node's head: %s", refusal)
         except UnavailableError:
             logger.warning("the station trusts its stored version: %s", error)
-            self._floor.withdraw_head()
+            self._floor.reset_to_stored_version()
             self._removals.trust_stored_list()
             self._is_complete = True
 
-    def _may_withdraw_head(self) -> bool:
+    def _may_drop_head(self) -> bool:
         is_behind = self._floor.has_unstored_head and not self._paths.has_usable_replica()
         return self._trusts_stored_version and is_behind
 
-    def withdraw_head_in_outage(self, timeout_seconds: float) -> bool:
+    def drop_head_in_outage(self, timeout_seconds: float) -> bool:
         """Return True if a trusted stored version has replaced a head that is out of reach."""
         # A caller's short timeout is no evidence of an outage.
-        if timeout_seconds >= OPEN_TIMEOUT_SECONDS and self._may_withdraw_head():
+        if timeout_seconds >= OPEN_TIMEOUT_SECONDS and self._may_drop_head():
             try:
                 self._bank.client.check_reachability(
                     self._bank.part_type, timeout_seconds=OPEN_TIMEOUT_SECONDS
@@ -122,7 +132,7 @@ class OpeningCheck:
         """Raise unless the station may judge parts. It sends no request once it may."""
         # A cluster is foreign only until its restore is complete.
         if self._is_complete and not self._binding.is_refused:
-            self.withdraw_head_in_outage(timeout_seconds)
+            self.drop_head_in_outage(timeout_seconds)
             return
         try:
             client = self._bank.client
@@ -144,9 +154,18 @@ class OpeningCheck:
             "current version, unless trust_stored_version=True"
         )
 
+    def _drop_unserved_head(self) -> None:
+        """An outage may begin while the replica catches up, and leave only the plant's node."""
+        if self._is_complete and self._may_drop_head() and self._deposits.is_in_outage:
+            stored = self._floor.stored_value
+            if stored is not None and self._find_required_head()[0] <= stored[0]:
+                logger.warning("the station trusts its stored version: no node can serve the head")
+                self._floor.reset_to_stored_version()
+
     def _run_loop(self) -> None:
-        while not self._is_complete or self._may_withdraw_head():
+        while not self._is_complete or self._may_drop_head():
             if self._stopping.wait(_RETRY_INTERVAL_SECONDS * random.uniform(0.5, 1.5)):
                 return
             with contextlib.suppress(RefbankError, OSError):  # Each verdict gives the reason.
                 self.require_completion(OPEN_TIMEOUT_SECONDS)
+                self._drop_unserved_head()

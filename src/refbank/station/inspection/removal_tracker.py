@@ -5,9 +5,11 @@ from __future__ import annotations
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import logging
 import random
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -68,8 +70,10 @@ class RemovalTracker:
         self._is_dirty = self._is_writing = self._is_closed = False
         self._polling: concurrent.futures.Future[None] | None = None
 
-    def start(self) -> None:
-        self._polling = self._bank.client.submit_call(self._poll_forever)
+    def start(self, observe_node: Callable[[str, bool], None]) -> None:
+        """`observe_node` gets each answering node's URL, and whether it has a quorum."""
+        poll_forever = functools.partial(self._poll_forever, observe_node)
+        self._polling = self._bank.client.submit_call(poll_forever)
 
     def close(self) -> None:
         if self._polling is not None:
@@ -212,8 +216,11 @@ class RemovalTracker:
             self._changed.notify_all()
             self._start_write()  # An earlier one may have failed.
 
-    async def _poll_forever(self, client: AsyncClient) -> None:
+    async def _poll_forever(
+        self, observe_node: Callable[[str, bool], None], client: AsyncClient
+    ) -> None:
         poller = client.create_removed_row_poller(self._bank.part_type)
+        poller.observe_node = observe_node
         while True:
             started_at, owner_ids = time.monotonic(), self._get_owner_ids()
             wait_seconds = _POLL_SECONDS * random.uniform(0.8, 1.0)

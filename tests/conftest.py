@@ -73,7 +73,11 @@ def scale_timers():
 
 @pytest.fixture(autouse=True)
 def keep_real_timers(request):
-    with set_timer_scale(1 if request.node.get_closest_marker("real_timers") else TIMER_SCALE):
+    """The tests of the client and the protocol count probes and retries, in virtual time."""
+    is_real = request.path.parent.name in ("client", "protocol")
+    with set_timer_scale(
+        1 if is_real or request.node.get_closest_marker("real_timers") else TIMER_SCALE
+    ):
         yield
 
 

@@ -197,6 +197,7 @@ def test_route_confirms_no_version_between_a_rollback_and_its_recovery(factory):
     wait_until(lambda: fetch_age_seconds() is not None)
 
 
+@pytest.mark.real_timers  # The report must arrive before the wait ends.
 def test_pending_contribution_is_published_only_by_the_recovery(factory):
     factory.take_snapshot()
     lost_version, head = factory.publish_vectors(), factory.admin.get_signed_head("panel")

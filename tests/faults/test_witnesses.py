@@ -97,6 +97,7 @@ def open_voters(tmp_path, stack):
     return lambda count, scoring_node_count=0: Voters(tmp_path, stack, count, scoring_node_count)
 
 
+@pytest.mark.real_timers  # The report must arrive before the wait ends.
 @pytest.mark.parametrize("witness", ["node", "cluster", "local"])
 def test_running_witness_keeps_a_pending_upload_from_reusing_a_number(
     open_voters, stack, tmp_path, witness

@@ -95,7 +95,7 @@ class Line:
         return np.linalg.norm(differences, axis=2).min(axis=1)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with LocalCluster(tmp_path_factory.mktemp("cluster"), 3) as cluster:
         yield cluster

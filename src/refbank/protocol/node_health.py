@@ -23,6 +23,7 @@ from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.repetition import discard_result, repeat_until_answered
 from refbank.protocol.scores import SHARD_SCORES_PATH, ProbeReply
 from refbank.protocol.transport import CONNECT_TIMEOUT_SECONDS, NodeUnreachableError, Transport
+from refbank.timers import scale_timer
 
 T = TypeVar("T")
 Channel = Literal["http", "frames"]  # each has its own connections to a node
@@ -70,7 +71,9 @@ class NodeState:
     def record_failure(self, status: Status, now: float) -> None:
         """The next probe waits about as long as the node has been failing."""
         self.failure, self.failing_since = status, min(self.failing_since, now)
-        seconds = min(SILENCE_TIMEOUT_SECONDS + now - self.failing_since, _MAX_RETRY_SECONDS)
+        seconds = min(
+            SILENCE_TIMEOUT_SECONDS + now - self.failing_since, scale_timer(_MAX_RETRY_SECONDS)
+        )
         self.retry_at = now + seconds * random.uniform(0.5, 1.0)
 
     def record_outcome(self, channel: Channel, error: RefbankError | None, now: float) -> None:

@@ -25,6 +25,7 @@ from refbank.station.deletion_record import DeletionRecord
 from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
+from refbank.timers import scale_timer
 
 _POLL_SECONDS = 10.0
 _REMOVAL_POLL_SECONDS = 1.0  # while no part passes for a removal that a restore has lost
@@ -221,7 +222,7 @@ class HeadTracker:
             with self._changed:
                 self._changed.wait_for(
                     lambda: self._is_requested or self._is_stopping,
-                    seconds * random.uniform(0.9, 1.1),
+                    scale_timer(seconds) * random.uniform(0.9, 1.1),
                 )
                 if self._is_stopping and (has_failed or not self._is_requested):
                     return

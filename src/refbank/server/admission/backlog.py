@@ -31,9 +31,10 @@ from refbank.server.concurrency import SingleFlight, log_failure
 from refbank.server.ledger.tail import Tail
 from refbank.server.workers.pool import WorkerPool
 from refbank.storage.metadata import Record
+from refbank.timers import scale_timer
 from refbank.vectors import Vectors
 
-POLL_INTERVAL_SECONDS = 0.5
+POLL_INTERVAL_SECONDS = scale_timer(0.5)
 _IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
 _MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
 _STUCK_SECONDS = 900.0  # An older backlog that no node merges does not limit other part types.

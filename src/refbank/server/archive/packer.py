@@ -17,8 +17,9 @@ from refbank.server.concurrency import log_failure
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import MAX_PACK_BLOB_COUNT, decode_digests
 from refbank.system.memory import release_free_memory
+from refbank.timers import scale_timer
 
-PACKING_INTERVAL_SECONDS = 5.0
+PACKING_INTERVAL_SECONDS = scale_timer(5.0)
 # Tests and fault campaigns lower the size of a pack, so that short histories have packs too.
 PACK_BLOB_COUNT_VARIABLE = "REFBANK_PACK_BLOB_COUNT"
 _BYTES_PER_SECOND = 100 * 2**20  # leaves the disk to acknowledgements

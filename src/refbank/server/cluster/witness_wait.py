@@ -10,9 +10,11 @@ import logging
 
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import Peers
+from refbank.timers import scale_timer
 
-# A station polls its head every 11 s at most, and retries a failed node within 10 s.
-WITNESS_WAIT_SECONDS = 25.0
+# A station polls its head every 11 s at most, and retries a failed node within 10 s. The rest is
+# for its requests.
+WITNESS_WAIT_SECONDS = scale_timer(11.0 + 10.0) + 4.0
 WAIT_STEP_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)

@@ -17,6 +17,7 @@ from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import ledger, messages, removals, reviews, uploads, withdrawals
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
+from refbank.protocol.endpoint_trust import ScoringUrlQuery, ScoringUrls
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
@@ -174,6 +175,11 @@ OPERATIONS = {
     "list_unmatched_retractions": Operation(
         "List the retractions whose contributions have not been resent.",
         list[ledger.UnmatchedRetraction],
+    ),
+    "list_scoring_urls": Operation(
+        "List digests of the scoring-only nodes' URLs, signed with the nonce.",
+        ScoringUrls,
+        query=ScoringUrlQuery,
     ),
     "get_signed_head": Operation("Read the newest signed head that this node knows.", SignedHead),
     "check_signed_head": Operation(

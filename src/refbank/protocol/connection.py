@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import math
+import random
 import re
+import secrets
 import time
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
@@ -15,14 +17,20 @@ from urllib.parse import urlsplit
 import aiohttp
 import msgspec
 
-from refbank.errors import AuthenticationError, InvalidInputError, OverloadedError, UnavailableError
+from refbank.errors import (
+    AuthenticationError,
+    InvalidInputError,
+    OverloadedError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.credentials import (
     derive_scoring_token,
     is_station_scoring_call,
     read_public_key,
-    select_scoring_urls,
 )
+from refbank.protocol.endpoint_trust import SCORING_URLS_PATH, EndpointTrust
 from refbank.protocol.failover import race_nodes, retry_until_timeout
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import GROUP_URLS_HEADER
@@ -75,13 +83,10 @@ class Connection:
         if not (token.isascii() and token.strip().isprintable()):
             raise AuthenticationError("token contains characters that no refbank token has")
         self.token, self.cluster = token.strip(), ClusterTracker()
-        public_key, scoring_urls = None, set[str]()
+        public_key = None
         with contextlib.suppress(AuthenticationError):  # The first call reports a malformed token.
             public_key = read_public_key(self.token)
-            scoring_urls = select_scoring_urls(self.token, self.endpoints)
-        # These get the whole token. A client that lists no other node needs them for every call.
-        trusted_urls = [url for url in self.endpoints if url not in scoring_urls]
-        self._trusted_urls = trusted_urls or self.endpoints
+        self._trust, self._trust_lock = EndpointTrust(self.endpoints, self.token), asyncio.Lock()
         try:
             self.transport = Transport(
                 self._create_authorization, ca_certificate, self.cluster, public_key
@@ -98,8 +103,31 @@ class Connection:
 
     def _create_authorization(self, url: str) -> dict[str, str]:
         """A plant's node, also one that a route names as a replica, could misuse a whole token."""
-        is_trusted = url in self._trusted_urls
+        is_trusted = url in self._trust.trusted_urls
         return format_bearer_header(self.token if is_trusted else derive_scoring_token(self.token))
+
+    async def _list_trusted_urls(self) -> list[str]:
+        if self._trust.needs_list(time.monotonic()):
+            async with self._trust_lock:
+                if self._trust.needs_list(time.monotonic()):
+                    await self._fetch_scoring_urls()
+        return self._trust.trusted_urls
+
+    async def _fetch_scoring_urls(self) -> None:
+        """Raise only if no endpoint is trusted. A node that lies is not always asked first."""
+        nonce, first_url = (
+            secrets.token_hex(16),
+            random.choice(self._trust.trusted_urls or self.endpoints),
+        )
+        try:
+            _, body = await self.request_once(
+                "GET", SCORING_URLS_PATH, first_url=first_url, query={"nonce": nonce}
+            )
+            self._trust.add_list(nonce, body, time.monotonic())
+        except RefbankError:
+            self._trust.record_failure(time.monotonic())
+            if not self._trust.trusted_urls:
+                raise
 
     async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
         """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
@@ -126,7 +154,8 @@ class Connection:
 
         Only `preferred_urls` are tried while one is reachable. `first_url` only changes the order.
         """
-        endpoints = self.endpoints if is_station_scoring_call(method, path) else self._trusted_urls
+        is_scoring_call = is_station_scoring_call(method, path)
+        endpoints = self.endpoints if is_scoring_call else await self._list_trusted_urls()
         preferred = [url for url in endpoints if url in preferred_urls]
         is_upload = "chunks" in options and not is_live_part
         silence_seconds = _UPLOAD_SILENCE_TIMEOUT_SECONDS if is_upload else SILENCE_TIMEOUT_SECONDS
@@ -176,9 +205,8 @@ class Connection:
                         on_progress(len(body))
                     return response.headers, bytes(body)
             except AuthenticationError as error:
-                if url in self._trusted_urls or isinstance(error, UnavailableError):
+                if self._trust.believes_refusal(url) or isinstance(error, UnavailableError):
                     raise
-                # A scoring-only node may run an earlier release, or be compromised.
                 raise UnavailableError(f"{url} refused the request: {error}") from error
 
         async def send_live_part(url: str) -> tuple[Mapping[str, str], bytes]:

@@ -5,8 +5,8 @@
 
 CLAIMS is base64url JSON, and SIGNATURE covers all that precedes it. PROOF is a random value whose
 digest is among the claims. Without it, the token is a *scoring token*, which permits only scoring
-and replication. A client sends nothing more to nodes that are not among its endpoints, or that its
-claims name as scoring-only.
+and replication. A client sends nothing more to nodes that are not among its endpoints, or that are
+scoring-only; see endpoint_trust.py.
 """
 
 from __future__ import annotations
@@ -27,9 +27,9 @@ from refbank.protocol.messages import Credential, IssuedCredential, Member, Role
 from refbank.protocol.signatures import SigningKey, verify_signature
 
 _FORMAT, _LEGACY_FORMAT = "rb2", "rb1"
-_MAX_SCORING_URL_COUNT = 64  # HTTP servers limit a header to 8 KB.
+_MAX_SCORING_URL_COUNT, _MAX_STORAGE_URL_COUNT = 64, 16  # HTTP servers limit a header to 8 KB.
 _STATION_SCORING_CALLS = re.compile(
-    "GET /health|POST /v1/part-types/[^/]+/scores|GET /v1/part-types"
+    "GET /health|GET /v1/scoring-urls|POST /v1/part-types/[^/]+/scores|GET /v1/part-types"
     "(/[^/]+(/route|/signed-head|/versions/(?!head/)[^/]+/(manifest|router))?)?"
 )
 UNLISTED_SUBJECT = "unknown"
@@ -45,6 +45,7 @@ class Claims(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     id_digits: tuple[str | None, ...] = ()
     holder_key: str | None = None  # of a node's token; see node_tokens.py
     scoring_url_digests: tuple[str, ...] = ()  # of endpoints that get only the scoring token
+    storage_url_digests: tuple[str, ...] = ()  # If set, other endpoints need a signed list first.
 
 
 def may_access_part_type(credential: Credential, part_type: str) -> bool:
@@ -116,13 +117,18 @@ def compute_token_digest(text: str) -> str:
     return blake3(text.encode(errors="replace")).hexdigest(16)
 
 
-def _compute_url_digest(url: str) -> str:
+def compute_url_digest(url: str) -> str:
     return compute_token_digest(url)[:8]
 
 
 def list_scoring_urls(members: Collection[Member], site: str | None) -> list[str]:
     """Return the scoring-only nodes of `site` that a token has room to name."""
     return [m.url for m in members if m.is_scoring_only and m.site == site][:_MAX_SCORING_URL_COUNT]
+
+
+def list_storage_urls(members: Collection[Member]) -> list[str]:
+    """Return the storage nodes and spares that a token has room to name."""
+    return [m.url for m in members if not m.is_scoring_only][:_MAX_STORAGE_URL_COUNT]
 
 
 def _format_prefix(token_format: str, credential: Credential) -> str:
@@ -134,13 +140,15 @@ def sign_token(
     credential: Credential,
     holder_key: str | None = None,
     scoring_urls: Collection[str] = (),
+    storage_urls: Collection[str] = (),
 ) -> str:
     proof = secrets.token_hex(16)
     claims = Claims(
         public_key=key.public_key,
         proof_digest=compute_token_digest(proof),
         holder_key=holder_key,
-        scoring_url_digests=tuple(map(_compute_url_digest, scoring_urls)),
+        scoring_url_digests=tuple(map(compute_url_digest, scoring_urls)),
+        storage_url_digests=tuple(map(compute_url_digest, storage_urls)),
         part_types=credential.part_types,
         may_replicate=credential.may_replicate,
         generations=credential.generations,
@@ -197,17 +205,9 @@ def read_claims(token: str) -> Credential:
     return _parse_token(token)[0]
 
 
-def select_scoring_urls(token: str, urls: Collection[str]) -> set[str]:
-    """Return the `urls` that the token's issuer has named as scoring-only nodes."""
-    claims = _parse_token(token)[1]
-    return {
-        url for url in urls if claims and _compute_url_digest(url) in claims.scoring_url_digests
-    }
-
-
-def has_scoring_urls(token: str) -> bool:
-    claims = _parse_token(token)[1]
-    return bool(claims and claims.scoring_url_digests)
+def read_token_claims(token: str) -> Claims | None:
+    """Return None for a token of release 0.2.0. Nothing is verified here."""
+    return _parse_token(token)[1]
 
 
 def is_station_scoring_call(method: str, path: str) -> bool:

@@ -19,6 +19,7 @@ Purpose = Literal[
     "confirmation",
     "removals",
     "removed-rows",
+    "scoring-urls",
 ]
 
 

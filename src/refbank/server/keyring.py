@@ -117,12 +117,19 @@ class Keyring:
             raise AuthenticationError("a scoring-only node has no signing key")
         return self.signing_key
 
-    def issue_token(self, credential: Credential, scoring_urls: Collection[str] = ()) -> str:
+    def issue_token(
+        self,
+        credential: Credential,
+        scoring_urls: Collection[str] = (),
+        storage_urls: Collection[str] = (),
+    ) -> str:
         has_rights = credential.part_types is not None or credential.may_replicate
         # Only this form can be derived from the credential, and so outlive the shared secret.
         if self.has_shared_signing_key and not has_rights:
             return credentials.sign_legacy_token(self._secrets.shared_secret or "", credential)
-        return credentials.sign_token(self.get_signing_key(), credential, scoring_urls=scoring_urls)
+        return credentials.sign_token(
+            self.get_signing_key(), credential, scoring_urls=scoring_urls, storage_urls=storage_urls
+        )
 
     def _create_headers(self, audience: Audience) -> Mapping[str, str]:
         """Return the headers that authenticate this node to `audience`."""

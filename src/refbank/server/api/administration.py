@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.endpoint_trust import SCORING_URLS_PATH, ScoringUrlQuery, sign_scoring_urls
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import (
     CredentialRequest,
@@ -22,7 +23,7 @@ from refbank.server.api.requests import (
     parse_parameters,
     read_message,
 )
-from refbank.server.api.routes import ADMINISTRATORS, NODES, READERS, Endpoint
+from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, NODES, READERS, Endpoint
 from refbank.server.cluster import administration, keys
 from refbank.server.cluster.spares import (
     READMISSION_PATH,
@@ -61,6 +62,7 @@ class AdministrationApi:
         ]
         return [
             Endpoint("GET", "/v1/status", self.get_status, READERS),
+            Endpoint("GET", SCORING_URLS_PATH, self.list_scoring_urls, EVERYONE, "storage"),
             *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
             Endpoint("POST", REPLACEMENT_PATH, self.replace_with_spare, NODES),
             Endpoint("POST", READMISSION_PATH, self.readmit_spare, NODES),
@@ -75,6 +77,12 @@ class AdministrationApi:
         status = await node.reporter.create_status()
         credential = node.catalog.limit_credential(request[CREDENTIAL_KEY], omits_later=True)
         return create_json_response(filter_status(status, credential))
+
+    async def list_scoring_urls(self, request: web.Request) -> web.Response:
+        catalog, nonce = self._node.catalog, parse_parameters(request.query, ScoringUrlQuery).nonce
+        members = (*catalog.list_members(), *catalog.removed_members)
+        urls = [member.url for member in members if member.is_scoring_only]
+        return create_json_response(sign_scoring_urls(self._node.keyring.private_keys, nonce, urls))
 
     async def list_credentials(self, _: web.Request) -> web.Response:
         credentials = await administration.list_credentials(

@@ -10,6 +10,7 @@ from refbank.protocol.credentials import (
     is_station_scoring_call,
     may_access_part_type,
 )
+from refbank.protocol.endpoint_trust import SCORING_URLS_PATH
 from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.routes import PART_TYPE, Endpoint
@@ -33,7 +34,9 @@ _NODE_PROBLEM_KINDS = (
     "packing_lacks_space",
     "peer_link_broken",
 )
-_FILTERED_PATHS = frozenset({"/v1/part-types", "/v1/status", SHARD_SCORES_PATH, *PAGE_FILES})
+_FILTERED_PATHS = frozenset(
+    {"/v1/part-types", "/v1/status", SCORING_URLS_PATH, SHARD_SCORES_PATH, *PAGE_FILES}
+)
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 _STATION_PATHS = RELAYED_REPORT_PATH, PART_TYPE + "/replica/outage-checks"
 # A scoring token of any role may call these.

@@ -18,7 +18,12 @@ from refbank.protocol.messages import (
 )
 from refbank.protocol.part_type_ids import compute_current_generation, split_part_type_id
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, decode_part_type, decode_tombstones
+from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL_0_6,
+    Catalog,
+    decode_part_type,
+    decode_tombstones,
+)
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.keyring import Keyring, derive_scorer_credential
 from refbank.storage.metadata import Record
@@ -53,7 +58,12 @@ async def create_credential(
     if credential.part_types:
         credential = await _bind_part_types(coordinator, credential)
     members = coordinator.catalog.list_members() if request.role == "station" else []
-    token = keyring.issue_token(credential, credentials.list_scoring_urls(members, site))
+    # With storage URLs, a client asks for a list that a node of release 0.5.0 does not offer.
+    is_upgraded = coordinator.catalog.feature_level >= FEATURE_LEVEL_0_6
+    storage_urls = credentials.list_storage_urls(members) if is_upgraded else []
+    token = keyring.issue_token(
+        credential, credentials.list_scoring_urls(members, site), storage_urls
+    )
     issued = IssuedCredential(credential=credential, token=token)
     key = keys.CREDENTIALS + issued.credential.credential_id
     subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()

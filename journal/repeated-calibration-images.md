@@ -12,7 +12,7 @@ over positions from one part to the others, in bank distances. Each noise level 
 | Parts | Distance | Its variation over the parts | Refused |
 | --- | --- | --- | --- |
 | Different tiles, two sets | 1.54, 1.55 | 9%, 14% | No |
-| Five consecutive images, mostly exposures of one tile | 0.78 to 1.02 | 12 to 33% | No |
+| Five consecutive images of the data set | 0.78 to 1.02 | 12 to 33% | No |
 | One image, noise of 0.5 gray levels | 0.18 to 0.27 | 1.1 to 1.7% | 3 of 3 |
 | 1 gray level | 0.29 to 0.41 | 1.3 to 2.1% | 3 of 3 |
 | 2 | 0.44 to 0.54 | 1.4 to 1.6% | 3 of 3 |

@@ -48,8 +48,8 @@ A tester's browser showed four ways in which the status was silent about a risk.
 
 The ledger does not say which row was the farthest, so a partly withdrawn contribution has a list of its own.
 
-An overloaded client mostly sends probes, not parts: in that run the callers saw 8,082 refusals, and the nodes about 1,150.
-So a probe that finds the queue full counts as a refusal too.
+An overloaded client probes before it sends a part, so a probe that finds the queue full counts as a refusal too. The nodes
+still see only a part of the refusals: about 1,150 in that run, and the callers, which back off by themselves, 8,082.
 
 A day's expiry for a cut-off station was the same fault, only later. A longer one needed a way to remove a PC that lost
 power for good. Revoking its credential would not do, since a revoked station that is cut off still inspects.

@@ -202,6 +202,14 @@ OPERATIONS = {
         RemovalCheck,
         SignedRemovals,
     ),
+    "list_near_copies": Operation(
+        "List other stations' earlier near copies of removed rows, from a quorum.",
+        list[reviews.NearCopy],
+    ),
+    "keep_near_copies": Operation(
+        "Record that a contribution's listed near copies are normal, and return them.",
+        list[reviews.NearCopy],
+    ),
     "rank_novel_contributions": Operation(
         "List the recent contributions that were farthest from the bank, from a quorum.",
         reviews.NoveltyRanking,

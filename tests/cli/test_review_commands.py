@@ -12,6 +12,7 @@ import pytest
 from refbank import Client, errors
 from refbank.cli import contribute
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.protocol.stations import StationReport
 from refbank.testing import LocalCluster
 
 SEQUENCES = itertools.count(100)
@@ -225,3 +226,32 @@ def test_an_interrupted_rejection_still_retracts_the_recent_uploads(
     admin_cli.read_text(*arguments)
     assert admin_client.get_contribution(name, accepted_id).retraction is not None
     assert admin_client.list_held_contributions(name) == []
+
+
+def test_a_withdrawal_warns_of_near_copies_until_they_are_kept(
+    admin_cli, admin_client, empty_part_type, create_rows
+):
+    defect, name = 9 * np.eye(1, 16, dtype=np.float32), empty_part_type
+    for station_id, rows in [("seed", create_rows(500, 1)), ("b", defect + 0.01), ("a", defect)]:
+        options = {"station_id": station_id, "sequence": 1, "skip_review": True}
+        admin_client.wait_until_published(admin_client.submit_contribution(name, rows, **options))
+    result = admin_cli.run_command("contributions", "withdraw", name, 501, "--reason", "x", "--yes")
+    assert result.exit_code == 0
+    assert f"They come from b; see `refbank review copies {name}`" in result.error_output
+    (copy,) = admin_cli.read_json("review", "copies", name)
+    assert (copy["part_type"], copy["vector_id"], copy["removed_vector_id"]) == (name, 500, 501)
+    assert copy["contribution_id"] in admin_cli.read_text("review", "copies", name)
+    assert admin_cli.read_json("review", "keep", name, copy["contribution_id"]) == [copy]
+    assert admin_cli.read_text("review", "copies", name) == "No near copy awaits a review.\n"
+    records = admin_cli.read_json("contributions", "list", name, "--sort", "novelty")
+    assert [record["receipt"]["station_id"] for record in records] == ["b", "seed", "a"]
+
+
+def test_a_station_that_is_out_of_service_is_forgotten(admin_cli, admin_client, empty_part_type):
+    subject = f"{empty_part_type}/old-pc"
+    report = StationReport(session_id="a", scoring="local", has_young_bank=True)
+    admin_client.send_station_report(empty_part_type, "old-pc", report)
+    assert subject in [problem.subject for problem in admin_client.get_status().problems]
+    assert "no report" in admin_cli.read_error("part-type", "forget-station", empty_part_type, "x")
+    admin_cli.read_text("part-type", "forget-station", empty_part_type, "old-pc")
+    assert subject not in [problem.subject for problem in admin_client.get_status().problems]

@@ -119,6 +119,8 @@ def test_every_operation_answers_as_described(
     call("reject_contribution", {}, **rejected)
     assert call("get_contribution", **rejected, expected_status=404)["review"]
     call("approve_contribution", **contribution)
+    call("list_near_copies", **door)
+    call("keep_near_copies", **contribution)
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (

@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 import typer
 
+from refbank.cli.near_copies import warn_of_near_copies
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -200,6 +201,7 @@ def _wait_until_retracted(
             client.wait_until_retracted(
                 part_type, ids, on_progress=lambda *_: progress.advance(task)
             )
+    warn_of_near_copies(client, ids_by_part_type)
     return [
         client.get_contribution(r.receipt.part_type, r.receipt.contribution_id) for r in records
     ]

@@ -30,7 +30,7 @@ COMMANDS = {
     "verify": ("verify:verify_bank", "Recompute a version's digest, ledger and certificate."),
     "contributions": ("contributions:application", "List, trace and retract contributions."),
     "orphans": ("orphans:application", "Restore or discard data that the ledger has lost."),
-    "review": ("review:application", "List, approve and reject held uploads."),
+    "review": ("review:application", "Review held uploads, and near copies of removed rows."),
     "credential": ("credential:application", "Issue, list and revoke credentials."),
     "simulate": ("simulate:run_simulate_command", "Drive a cluster with a synthetic fleet."),
     "backup": ("backup:run_backup_command", "Copy a running cluster's data to a directory."),

@@ -11,6 +11,7 @@ from typing import Annotated, TypeVar
 
 import typer
 
+from refbank.cli.near_copies import keep_near_copies, list_near_copies, warn_of_near_copies
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, format_time, print_json, print_records, print_table
 from refbank.cli.selection import (
@@ -172,6 +173,7 @@ def _retract_recent(
     for name, contribution_id in retracted_keys:
         client.wait_until_retracted(name, contribution_id)
     print(f"Retracted {len(retracted_keys)} accepted uploads.", file=sys.stderr)
+    warn_of_near_copies(client, (name for name, _ in retracted_keys))
 
 
 @application.command("list")
@@ -265,3 +267,7 @@ def reject_contributions(
                 _retract_recent(client, rejected)
     if len(rejected) < len(uploads):
         raise typer.Exit(1)
+
+
+application.command("copies")(list_near_copies)
+application.command("keep")(keep_near_copies)

@@ -197,6 +197,8 @@ class Client:
     list_contributions = _make_blocking(AsyncClient.list_contributions)
     list_contribution_ids = _make_blocking(AsyncClient.list_contribution_ids)
     trace_vector = _make_blocking(AsyncClient.trace_vector)
+    list_near_copies = _make_blocking(AsyncClient.list_near_copies)
+    keep_near_copies = _make_blocking(AsyncClient.keep_near_copies)
     rank_novel_contributions = _make_blocking(AsyncClient.rank_novel_contributions)
     list_stations = _make_blocking(AsyncClient.list_stations)
     list_station_changes = _make_blocking(AsyncClient.list_station_changes)

@@ -104,5 +104,17 @@ class NoveltyRanking(msgspec.Struct, frozen=True, kw_only=True):
     unranked_count: int  # They joined an empty bank, so they have no distances.
 
 
+class NearCopy(msgspec.Struct, frozen=True, kw_only=True):
+    """A live row that another station contributed before the removal of a row very like it."""
+
+    vector_id: int
+    contribution_id: str
+    row_index: int  # in that contribution
+    station_id: str
+    removed_vector_id: int
+    removed_station_id: str
+    distance: float  # between the two rows
+
+
 class RejectionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     reason: Text | None = None

@@ -60,6 +60,7 @@ from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
+from refbank.server.review.earlier_copies import COPY_CHECK_SECONDS, EarlierCopies
 from refbank.server.review.screening import Screens
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
@@ -192,6 +193,10 @@ class Node:
             self.peers, placement, config.data_directory
         )
         self._screens = Screens(self.scoring.score_bank)
+        self.earlier_copies = EarlierCopies(
+            self.archives, self.scoring.score_bank, self.station_reports.is_collector
+        )
+        self.reporter.add_problem_source(self.earlier_copies.list_problems)
         self.receipt_signer = ReceiptSigner(self.keyring.get_signing_key)
         self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
@@ -331,6 +336,7 @@ class Node:
                 run_periodically(self.removals.repeat_all_removals, 0.5),
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
+                run_periodically(self.earlier_copies.update_problems, COPY_CHECK_SECONDS),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),

@@ -193,6 +193,9 @@ class StationReports:
         live_members = [member for member in group if self._peers.get_state(member)]
         return next(iter(rank_members(live_members, f"reports/{part_type}")), self._peers.member)
 
+    def is_collector(self, part_type: str) -> bool:
+        return self.get_collector(part_type) == self._peers.member
+
     async def add_report(
         self, part_type: str, station_id: str, report: StationReport
     ) -> ReceivedReport:
@@ -213,7 +216,7 @@ class StationReports:
         """A former collector's reports are outdated, so only the current one lists them."""
         names = self._tables.keys() & self._catalog.part_types.keys()
         names |= {part_type.name for part_type in self._list_stored_part_types()}
-        return [name for name in names if self.get_collector(name) == self._peers.member]
+        return [name for name in names if self.is_collector(name)]
 
     def _list_collected(self, now: float) -> Iterator[tuple[str, ReceivedReport, int]]:
         """Yield each report with its part type and that one's newest retracting version."""

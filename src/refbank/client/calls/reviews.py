@@ -24,6 +24,7 @@ from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import BulkRetractionRequest
 from refbank.protocol.reviews import (
     HeldContribution,
+    NearCopy,
     NoveltyQuery,
     NoveltyRanking,
     RejectionRequest,
@@ -60,6 +61,27 @@ class ReviewCalls(LedgerCalls):
         query = {"limit": create_message(NoveltyQuery, limit=limit).limit}
         path = format_path(part_type, "novel-contributions")
         return await self._request("GET", path, NoveltyRanking, timeout_seconds, query=query)
+
+    async def list_near_copies(
+        self, part_type: str, *, timeout_seconds: float = _BULK_TIMEOUT_SECONDS
+    ) -> list[NearCopy]:
+        """Return other stations' earlier copies of the rows that published removals have removed.
+
+        Withdraw those that show the same defect, and call `keep_near_copies` for the others.
+        """
+        path = format_path(part_type, "near-copies")
+        return await self._request_ledger(part_type, "GET", path, list[NearCopy], timeout_seconds)
+
+    async def keep_near_copies(
+        self,
+        part_type: str,
+        contribution_id: str,
+        *,
+        timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
+    ) -> list[NearCopy]:
+        """Record that the contribution's listed near copies are normal, and return them."""
+        path = format_contribution_path(part_type, contribution_id) + "/kept-copies"
+        return await self._request_ledger(part_type, "PUT", path, list[NearCopy], timeout_seconds)
 
     async def approve_contribution(
         self,

@@ -40,12 +40,15 @@ class ReviewApi:
         item = PART_TYPE + "/contributions/{contribution_id}"
         held, pending = PART_TYPE + "/held-contributions", PART_TYPE + "/pending-contributions"
         novel = PART_TYPE + "/novel-contributions"
+        copies = PART_TYPE + "/near-copies"
         key_path = "/v1/restore/receipt-keys/{public_key}"
         blob_path = "/internal/part-types/{part_type}/held-blobs/{digest}"
         return [
             Endpoint("GET", held, self.list_held_contributions, READERS, "group"),
             Endpoint("GET", pending, self.list_pending_contributions, READERS, "group"),
             Endpoint("GET", novel, self.rank_novel_contributions, READERS, "group"),
+            Endpoint("GET", copies, self.list_near_copies, READERS, "group"),
+            Endpoint("PUT", item + "/kept-copies", self.keep_near_copies, ADMINISTRATORS, "group"),
             Endpoint("PUT", item + "/approval", self.approve_contribution, ADMINISTRATORS, "group"),
             Endpoint("PUT", item + "/rejection", self.reject_contribution, ADMINISTRATORS, "group"),
             Endpoint("GET", "/v1/receipt-keys", self.list_receipt_keys, ADMINISTRATORS, "storage"),
@@ -78,6 +81,16 @@ class ReviewApi:
             ranker.rank_contributions, archive.store.history, limit, time.time()
         )
         return create_json_response(ranking)
+
+    async def list_near_copies(self, request: web.Request) -> web.Response:
+        archive = await self._open_archive(request)
+        return create_json_response(await self._node.earlier_copies.list_copies(archive))
+
+    async def keep_near_copies(self, request: web.Request) -> web.Response:
+        contribution_id, archive = _get_contribution_id(request), await self._open_archive(request)
+        return create_json_response(
+            await self._node.earlier_copies.keep_copies(archive, contribution_id)
+        )
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
         contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)

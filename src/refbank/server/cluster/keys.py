@@ -47,6 +47,7 @@ REJECTED_UPLOADS = "reviews/rejected/"
 DEFERRED_WITHDRAWALS = "reviews/withdrawals/"
 WITHDRAWN_APPROVALS = "reviews/withdrawn-approvals/"
 QUOTAS = "reviews/quotas/"
+KEPT_COPIES = "reviews/kept-copies/"  # the near copies of removed rows that are normal
 SCREENING_STATES = "reviews/influences/"  # what screening remembers of a station
 
 
@@ -65,7 +66,7 @@ def list_part_type_keys(part_type: str) -> list[str]:
     )
     kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals", "radii")
     reviews = [f"{REVIEWS}{kind}/" for kind in kinds]
-    nested = (TAILS, HELD_UPLOADS, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)
+    nested = (TAILS, HELD_UPLOADS, KEPT_COPIES, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)
     return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
 
 
@@ -159,6 +160,11 @@ def format_rejected_key(part_type: str, contribution_id: str) -> str:
 
 def format_reservation_key(part_type: str, station_id: str, sequence: int) -> str:
     return f"{REVIEWS}sequences/{part_type}/{station_id}/{sequence}"
+
+
+def format_kept_copies_key(part_type: str, contribution_id: str) -> str:
+    """Its value lists row indices of the contribution."""
+    return f"{KEPT_COPIES}{part_type}/{contribution_id}"
 
 
 def format_screening_key(part_type: str, station_id: str) -> str:

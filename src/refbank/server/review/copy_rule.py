@@ -22,6 +22,10 @@ _MIN_OUTLIER_FACTOR = 1.5  # of the usual distance
 _USUAL_DISTANCE_SHARE, _MIN_NOVELTY_SHARE = 0.2, 0.05
 _MAX_NOVELTY_SHARE = 0.5  # if the live rows have no rare clusters
 _PAIR_MARGIN = 0.6  # keeps the closest isolated pair of live rows well outside of the radius
+_MAX_SAMPLED_COPY_COUNT = 8  # of one removed row
+_SUSPECT_DISTANCE_SHARE = 0.6
+# Of the usual distance, which is also that between the rows of a rare but normal cluster.
+EARLIER_COPY_RADIUS_SHARE = 0.7
 VARIANT_ROW_COUNT = 32  # So many similar removed rows may be a normal variant of the part.
 
 
@@ -55,6 +59,25 @@ def find_neighbors(
     return distances[-1], indices[-1]
 
 
+def find_possible_copies(sample: Vectors, removed_rows: Vectors) -> NDArray[np.bool_]:
+    """Return a mask of the live rows that may be copies, which must not make a defect look normal.
+
+    Such a row is unusually near a removed row, or is isolated apart from that and a few other
+    copies. If many are isolated, they are rare normal clusters, which the rule must see.
+    """
+    if len(sample) < _MIN_SAMPLE_COUNT:
+        return np.zeros(len(sample), np.bool_)
+    neighbor_distances = list_neighbors(sample, sample, _MAX_SAMPLED_COPY_COUNT + 1)[0]
+    isolations, usual = neighbor_distances[-1], np.median(neighbor_distances[1])
+    distances = find_neighbors(sample, removed_rows)[0]
+    is_isolated = isolations > _MIN_OUTLIER_FACTOR * np.median(isolations)
+    is_isolated &= distances < _MAX_NOVELTY_SHARE * isolations
+    if is_isolated.sum() > VARIANT_ROW_COUNT:
+        is_isolated &= distances < _MIN_NOVELTY_SHARE * isolations
+    is_near = distances < _SUSPECT_DISTANCE_SHARE * min(usual, np.median(distances))
+    return np.asarray(is_near | is_isolated, np.bool_)
+
+
 @dataclass(frozen=True)
 class CopyRule:
     """A row's *novelty* is its distance to the nearest live row."""
@@ -62,9 +85,10 @@ class CopyRule:
     min_novelty: float = np.inf  # of an outlier
     min_radius: float = 0.0
     novelty_share: float = 0.0
+    max_radius: float = np.inf  # that `novelty_share` gives
 
     @classmethod
-    def fit(cls, sample: Vectors) -> CopyRule:
+    def fit(cls, sample: Vectors, max_radius_share: float | None = None) -> CopyRule:
         """`sample` has live rows in ledger order. Without enough of them, no row is an outlier."""
         sample = sample + 0.0  # -0.0 gets the bytes of 0.0
         sample = sample[list({row.tobytes(): i for i, row in enumerate(sample)}.values())]
@@ -82,6 +106,7 @@ class CopyRule:
             min_novelty,
             _USUAL_DISTANCE_SHARE * usual,
             min(_PAIR_MARGIN * pair_share**1.5, _MAX_NOVELTY_SHARE),
+            np.inf if max_radius_share is None else max_radius_share * usual,
         )
 
     def compute_radii(
@@ -92,8 +117,9 @@ class CopyRule:
         `variant_distances` are those to the VARIANT_ROW_COUNT-th nearest removed row.
         """
         novelties = np.where(np.isfinite(novelties), novelties, 0.0)
-        radii = np.maximum(
-            np.maximum(_MIN_NOVELTY_SHARE * novelties, self.min_radius),
-            self.novelty_share * np.minimum(novelties, variant_distances),
-        )
+        radii = self.novelty_share * np.minimum(novelties, variant_distances)
+        min_radii = np.maximum(_MIN_NOVELTY_SHARE * novelties, self.min_radius)
+        # No normal cluster is so far out that its `min_radii` exceed `max_radius`.
+        max_radii = np.where(min_radii > self.max_radius, np.inf, self.max_radius)
+        radii = np.clip(radii, min_radii, max_radii)
         return np.where(novelties > self.min_novelty, radii, 0.0)

@@ -9,6 +9,7 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 
 from refbank.banks.origins import read_origins
+from refbank.banks.store import PartTypeStore
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.messages import Credential, PartType
@@ -19,18 +20,44 @@ from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review.cache_lock import CacheLock
 from refbank.server.review.ledger_view import LedgerView, read_tail
-from refbank.server.review.removed_rows import MAX_REMOVAL_COUNT, Removal, RemovedRows
+from refbank.server.review.removed_rows import MAX_REMOVAL_COUNT, RemovedContribution, RemovedRows
 from refbank.system.memory import release_free_memory
 from refbank.vectors import VectorIds, Vectors
 
-_SAMPLE_ROW_COUNT = 4096
+SAMPLE_ROW_COUNT = 4096
 _MAX_NEWEST_BYTES = 32 * 2**20
 _SEARCH_ROW_COUNT, _SEARCH_TIMEOUT_SECONDS = 4096, 10.0
-_SEARCH_OPTIONS = CallOptions(
+SEARCH_OPTIONS = CallOptions(
     "background", caller=Credential(credential_id="screening", role="node", subject="screening")
 )
 
-ScoreBank = Callable[[PartType, ScoreQuery, Vectors, None, CallOptions], Awaitable[ScoreResult]]
+ScoreBank = Callable[
+    [PartType, ScoreQuery, Vectors, VectorIds | None, CallOptions], Awaitable[ScoreResult]
+]
+
+
+def list_removed_contributions(view: LedgerView, store: PartTypeStore) -> list[RemovedContribution]:
+    removals = []
+    for row in view.list_retracted(MAX_REMOVAL_COUNT):
+        vector_ids = range(row["first_vector_id"], row["first_vector_id"] + row["row_count"])
+        station_id, version = view.station_ids[row["station_index"]], int(row["retracted_version"])
+        removals.append(RemovedContribution(station_id, vector_ids, True, version=version or None))
+    for row, withdrawn_ids in view.list_withdrawn(MAX_REMOVAL_COUNT):
+        has_withheld_patches = (
+            0 < row["residual_radius"] < UNKNOWN_RESIDUAL_RADIUS
+            and read_origins(store.blobs, bytes(row["blob"]).hex()) is None
+        )
+        record = store.history.trace_vector(withdrawn_ids[0])
+        removals.append(
+            RemovedContribution(
+                view.station_ids[row["station_index"]],
+                withdrawn_ids,
+                False,
+                has_withheld_patches,
+                record.withdrawn_version if record else None,
+            )
+        )
+    return removals
 
 
 class CopyScreen:
@@ -43,24 +70,10 @@ class CopyScreen:
         archive = self._archive
         return await archive.fetcher.read_locally(LedgerView, archive, await read_tail(archive))
 
-    def _list_removals(self, view: LedgerView) -> list[Removal]:
-        removals = []
-        for row in view.list_retracted(MAX_REMOVAL_COUNT):
-            vector_ids = range(row["first_vector_id"], row["first_vector_id"] + row["row_count"])
-            removals.append(Removal(view.station_ids[row["station_index"]], vector_ids, True))
-        for row, withdrawn_ids in view.list_withdrawn(MAX_REMOVAL_COUNT):
-            has_withheld_patches = (
-                0 < row["residual_radius"] < UNKNOWN_RESIDUAL_RADIUS
-                and read_origins(self._store.blobs, bytes(row["blob"]).hex()) is None
-            )
-            station_id = view.station_ids[row["station_index"]]
-            removals.append(Removal(station_id, withdrawn_ids, False, has_withheld_patches))
-        return removals
-
     def _read_removed_rows(self, view: LedgerView) -> RemovedRows | None:
-        if not (removals := self._list_removals(view)):
+        if not (removals := list_removed_contributions(view, self._store)):
             return None
-        sample = view.reader.read_vectors(view.sample_live_ids(_SAMPLE_ROW_COUNT))
+        sample = view.reader.read_vectors(view.sample_live_ids(SAMPLE_ROW_COUNT))
         removed = RemovedRows(removals, view.reader.read_vectors, sample)
         release_free_memory()
         return removed
@@ -93,7 +106,7 @@ class CopyScreen:
             async with asyncio.timeout(_SEARCH_TIMEOUT_SECONDS):
                 for start in range(0, len(rows), _SEARCH_ROW_COUNT):
                     part = rows[start : start + _SEARCH_ROW_COUNT]
-                    call = self._score_bank(part_type, ScoreQuery(), part, None, _SEARCH_OPTIONS)
+                    call = self._score_bank(part_type, ScoreQuery(), part, None, SEARCH_OPTIONS)
                     vector_ids.append((await call).vector_ids)
         return np.concatenate(vector_ids)
 

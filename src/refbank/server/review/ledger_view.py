@@ -133,12 +133,16 @@ class LedgerView:
         vector_ids = _find_vector_ids(first_ids, sizes, positions)
         return np.setdiff1d(vector_ids, np.array(self.withdrawn_ids, np.int64))
 
-    def read_live_rows(self, vector_ids: VectorIds) -> Vectors:
-        """Return the rows of those ascending `vector_ids` that exist and are not removed."""
+    def select_live_ids(self, vector_ids: VectorIds) -> VectorIds:
+        """Return those ascending `vector_ids` that exist and are not removed."""
         vector_ids = vector_ids[(vector_ids >= 0) & (vector_ids < self._next_id)]
         owners = self._find_owners(vector_ids)
         row_indices = vector_ids - owners["first_vector_id"]
         exists = (row_indices >= 0) & (row_indices < owners["row_count"])
         is_retracted = self._is_retracted(owners)
         is_withdrawn = np.isin(vector_ids, self.withdrawn_ids)
-        return self.reader.read_vectors(vector_ids[exists & ~is_retracted & ~is_withdrawn])
+        live_ids: VectorIds = vector_ids[exists & ~is_retracted & ~is_withdrawn]
+        return live_ids
+
+    def read_live_rows(self, vector_ids: VectorIds) -> Vectors:
+        return self.reader.read_vectors(self.select_live_ids(vector_ids))

@@ -2,14 +2,22 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from refbank.server.ledger.ingest_decision import Upload
-from refbank.server.review.copy_rule import VARIANT_ROW_COUNT, CopyRule, find_neighbors
+from refbank.server.review.copy_rule import (
+    EARLIER_COPY_RADIUS_SHARE,
+    VARIANT_ROW_COUNT,
+    CopyRule,
+    find_neighbors,
+    find_possible_copies,
+)
 from refbank.server.review.outliers import select_evenly
 from refbank.vectors import Distances, VectorIds, Vectors
 
@@ -21,7 +29,7 @@ _FILTER_ROW_COUNT = 256
 
 
 @dataclass(frozen=True)
-class Removal:
+class RemovedContribution:
     """The removed rows of one contribution."""
 
     station_id: str
@@ -30,6 +38,7 @@ class Removal:
     # Its station sends no origins, so it takes a withdrawal for an eviction, and then sends the
     # patches that it has withheld because these rows covered them.
     has_withheld_patches: bool = False
+    version: int | None = None  # that applied its last removal; None while one is pending
 
     def is_known_to_sender(self, upload: Upload) -> bool:
         """A station quarantines the copies of its own removed rows. What it sends is newer."""
@@ -55,34 +64,52 @@ class Copies:
     reason: str | None  # to hold the upload; None without `rows`
 
 
+class Match(NamedTuple):
+    """The removed row that another row is a copy of."""
+
+    vector_id: int
+    station_id: str
+    distance: float
+
+
 class RemovedRows:
     def __init__(
         self,
-        removals: Sequence[Removal],
+        removals: Sequence[RemovedContribution],
         read_vectors: Callable[[VectorIds], Vectors],
         live_sample: Vectors,
+        *,
+        may_have_copies: bool = False,
     ) -> None:
-        """`removals` must not be empty."""
-        self._removals, self._live_sample = removals, live_sample
-        self._rule = CopyRule.fit(live_sample)
-        self.has_rule = self._rule != CopyRule()  # False while there are too few live rows
+        """`removals` must not be empty.
+
+        With `may_have_copies`, the rows of `live_sample` with `is_suspect` do not count as live.
+        """
         # A summary is in farthest-first order, so its first rows include its outliers.
         budget = min(_MAX_READ_BYTES // (4 * live_sample.shape[1]), _MAX_READ_ROW_COUNT)
         counts = _share_budget([len(item.vector_ids) for item in removals], budget)
         owners = np.repeat(np.arange(len(removals)), counts)
         parts = [item.vector_ids[:count] for item, count in zip(removals, counts, strict=True)]
         rows = read_vectors(vector_ids := np.concatenate(parts).astype(np.int64))
-        novelties = find_neighbors(rows, live_sample)[0]
+        self.is_suspect = np.zeros(len(live_sample), np.bool_)
+        if may_have_copies:
+            self.is_suspect = find_possible_copies(live_sample, rows)
+        self._removals, self._live_sample = removals, live_sample[~self.is_suspect]
+        self._rule = CopyRule.fit(
+            self._live_sample, EARLIER_COPY_RADIUS_SHARE if may_have_copies else None
+        )
+        self.has_rule = self._rule != CopyRule()  # False while there are too few live rows
+        novelties = find_neighbors(rows, self._live_sample)[0]
         is_covering = np.array([item.has_withheld_patches for item in removals])[owners]
         order = np.lexsort((-novelties, owners))
         order = order[(is_covering | (novelties > self._rule.min_novelty))[order]]
         groups = np.split(order, owners[order].searchsorted(np.arange(1, len(removals))))
         counts = _share_budget(list(map(len, groups)), _MAX_ROW_COUNT)
         kept = np.concatenate([group[:count] for group, count in zip(groups, counts, strict=True)])
-        self._rows, self._vector_ids, self._owners = rows[kept], vector_ids[kept], owners[kept]
+        self.rows, self._vector_ids, self._owners = rows[kept], vector_ids[kept], owners[kept]
         self._novelties: Distances = novelties[kept]
 
-    def _select_rows(self, predicate: Callable[[Removal], bool]) -> NDArray[np.intp]:
+    def _select_rows(self, predicate: Callable[[RemovedContribution], bool]) -> NDArray[np.intp]:
         return np.flatnonzero(np.array(list(map(predicate, self._removals)))[self._owners])
 
     def _measure_novelties(self, rows: Vectors, live_rows: Vectors) -> Distances:
@@ -106,34 +133,37 @@ class RemovedRows:
         )
         if len(selected) == 0:
             return {}
-        distances, indices = find_neighbors(rows, self._rows[selected])
+        distances, indices = find_neighbors(rows, self.rows[selected])
         found = np.flatnonzero(distances < self._measure_novelties(rows, live_rows))
         return dict(zip(found.tolist(), selected[indices[found]].tolist(), strict=True))
 
-    def _find_similar(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> dict[int, int]:
-        """Map each near copy of a removed outlier to that outlier's index."""
-        unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
-        if len(unknown) == 0:
+    def _find_similar(
+        self, rows: Vectors, live_rows: Vectors, compared: NDArray[np.intp], exempt_rows: Vectors
+    ) -> dict[int, int]:
+        """Map each near copy of a `compared` outlier, and of no exempt row, to its index."""
+        if len(compared) == 0:
             return {}
         # A few live rows prove that most rows of a large upload are no outliers.
         filter_rows = select_evenly(self._live_sample, _FILTER_ROW_COUNT)
         candidates = np.flatnonzero(find_neighbors(rows, filter_rows)[0] > self._rule.min_novelty)
         rows = rows[candidates]
-        distances, indices = find_neighbors(rows, self._rows[unknown])
-        max_novelties = self._novelties[unknown[indices]] + distances
+        distances, indices = find_neighbors(rows, self.rows[compared])
+        max_novelties = self._novelties[compared[indices]] + distances
         found = np.flatnonzero(distances < self._rule.compute_radii(max_novelties))
         radii = self._rule.compute_radii(
             self._measure_novelties(rows[found], live_rows),
-            find_neighbors(rows[found], self._rows, VARIANT_ROW_COUNT)[0],
+            find_neighbors(rows[found], self.rows, VARIANT_ROW_COUNT)[0],
         )
-        own_distances = find_neighbors(rows[found], np.delete(self._rows, unknown, axis=0))[0]
-        found = found[(distances[found] < radii) & (own_distances >= radii)]
-        return dict(zip(candidates[found].tolist(), unknown[indices[found]].tolist(), strict=True))
+        exempt_distances = find_neighbors(rows[found], exempt_rows)[0]
+        found = found[(distances[found] < radii) & (exempt_distances >= radii)]
+        return dict(zip(candidates[found].tolist(), compared[indices[found]].tolist(), strict=True))
 
     def find_copies(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> Copies:
         """`live_rows` add to the sample. More of them never add a copy."""
         covered = self._find_covered(upload, rows, live_rows)
-        if not (matches := self._find_similar(upload, rows, live_rows) | covered):
+        unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
+        own_rows = np.delete(self.rows, unknown, axis=0)
+        if not (matches := self._find_similar(rows, live_rows, unknown, own_rows) | covered):
             return Copies(rows[:0], None)
         reason = (
             f"{len(matches)} of its rows are nearer to removed rows than to any accepted row, "
@@ -142,3 +172,24 @@ class RemovedRows:
         if covered:
             reason += "; upgrade this station, because its release ignores withdrawals"
         return Copies(rows[sorted(matches)], reason)
+
+    def find_earlier_copies(
+        self, rows: Vectors, station_id: str | None = None, version: int | None = None
+    ) -> dict[int, Match]:
+        """Map the index of each of the live `rows` that is a copy to its removed row.
+
+        Only removals from other stations than `station_id` count, in `version` or a later one.
+        """
+        compared = self._select_rows(
+            lambda item: (
+                item.station_id != station_id and (item.version or math.inf) >= (version or 0)
+            )
+        )
+        return {
+            index: Match(
+                int(self._vector_ids[removed]),
+                self._removals[self._owners[removed]].station_id,
+                float(np.linalg.norm(rows[index].astype(np.float64) - self.rows[removed])),
+            )
+            for index, removed in self._find_similar(rows, rows[:0], compared, rows[:0]).items()
+        }

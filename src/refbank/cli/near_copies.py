@@ -1,0 +1,87 @@
+"""The near copies of removed rows: `refbank review copies` and `keep`, and a removal's note."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterable, Sequence
+from typing import Annotated
+
+import msgspec
+import typer
+
+from refbank.cli.options import (
+    DEFAULT_CONFIG,
+    ConfigOption,
+    JsonOption,
+    PartTypeArgument,
+    open_client,
+)
+from refbank.cli.output import print_json, print_records
+from refbank.cli.selection import OptionalPartTypeArgument, list_part_type_names
+from refbank.client.sync_client import Client
+from refbank.errors import RefbankError
+from refbank.protocol.reviews import NearCopy
+
+_NOTE_TIMEOUT_SECONDS = 30.0
+
+
+def _print_copies(copies: Sequence[tuple[str, NearCopy]], as_json: bool) -> None:
+    """Each copy comes with its part type."""
+    if as_json:
+        print_json([{"part_type": name, **msgspec.structs.asdict(copy)} for name, copy in copies])
+    elif not copies:
+        print("No near copy awaits a review.")
+    else:
+        print_records(
+            {
+                "Part type": lambda item: item[0],
+                "Contribution": lambda item: item[1].contribution_id,
+                "Station": lambda item: item[1].station_id,
+                "Vector ID": lambda item: str(item[1].vector_id),
+                "Removed vector ID": lambda item: str(item[1].removed_vector_id),
+                "Its station": lambda item: item[1].removed_station_id,
+                "Distance": lambda item: item[1].distance,
+            },
+            copies,
+        )
+
+
+def list_near_copies(
+    part_type: OptionalPartTypeArgument = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """List other stations' earlier near copies of removed rows, which may be the same defect."""
+    with open_client(config) as client:
+        names = list_part_type_names(client, part_type)
+        copies = [(name, copy) for name in names for copy in client.list_near_copies(name)]
+    _print_copies(copies, as_json)
+
+
+def keep_near_copies(
+    part_type: PartTypeArgument,
+    contribution_id: Annotated[str, typer.Argument(help="ID from `refbank review copies`.")],
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Record that a contribution's near copies are normal. They stay, and are no longer listed."""
+    with open_client(config) as client:
+        copies = client.keep_near_copies(part_type, contribution_id)
+    _print_copies([(part_type, copy) for copy in copies], as_json)
+
+
+def warn_of_near_copies(client: Client, part_types: Iterable[str]) -> None:
+    """Call it after a removal is published. A failed search does not fail that removal."""
+    for name in sorted(set(part_types)):
+        advice = f"see `refbank review copies {name}`"
+        try:
+            copies = client.list_near_copies(name, timeout_seconds=_NOTE_TIMEOUT_SECONDS)
+        except RefbankError as error:
+            print(f"note: near copies were not searched for ({error}); {advice}", file=sys.stderr)
+            continue
+        if station_ids := sorted({copy.station_id for copy in copies}):
+            print(
+                f"warning: {name} still has near copies of removed rows, so the same defect may "
+                f"pass. They come from {', '.join(station_ids)}; {advice}",
+                file=sys.stderr,
+            )

@@ -13,6 +13,7 @@ from blake3 import blake3
 
 from refbank import Client
 from refbank.errors import ConflictError
+from refbank.protocol.heads import read_statement
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
@@ -105,3 +106,12 @@ def test_a_gateway_serves_the_versions_of_a_part_type_whose_directory_it_cannot_
         receipt = client.submit_contribution("hood", np.eye(16), station_id="s", sequence=1)
         assert client.wait_until_published(receipt) == 1
         assert [record.receipt for record in client.list_contributions("hood", 1)] == [receipt]
+
+
+def test_a_head_is_checked_by_a_writable_node(cluster):
+    client = cluster.create_client()
+    version, _ = publish_rows(client, 1)
+    with Client(cluster.endpoints[2:], cluster.admin_token) as unwritable:
+        wait_until(lambda: read_statement(unwritable.get_signed_head("door")).version == version)
+        head = unwritable.get_signed_head("door")
+        assert unwritable.check_signed_head("door", head).outcome == "present"

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from refbank.errors import UnavailableError
 from refbank.server.cluster.delays import DelayMonitor
+from refbank.storage.disk_reserve import has_upload_space, update_ballast
 from refbank.system.files import write_file_atomically
 
 T = TypeVar("T")
@@ -32,6 +33,7 @@ class DiskMonitor:
         self._probe_started_at = math.inf  # while no probe is running
         self._failed_at = -math.inf
         self._delay = DelayMonitor(sample_count=2)
+        self.has_upload_space = True  # as of the last probe
 
     @property
     def _stalled_seconds(self) -> float:
@@ -54,10 +56,15 @@ class DiskMonitor:
         if isinstance(error, OSError) and error.errno in _DISK_ERRORS:
             self._failed_at = time.monotonic()
 
+    def _write_probe(self) -> None:
+        update_ballast(self._probe_path.parent)
+        self.has_upload_space = has_upload_space(self._probe_path.parent)
+        write_file_atomically(self._probe_path, b"probe\n")
+
     async def probe_disk(self) -> None:
         self._probe_started_at = time.monotonic()
         try:
-            await asyncio.to_thread(write_file_atomically, self._probe_path, b"probe\n")
+            await asyncio.to_thread(self._write_probe)
         except OSError as error:
             self.record_error(error)
             raise

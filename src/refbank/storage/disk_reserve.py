@@ -2,12 +2,14 @@
 
 Uploads stop first, so that the acknowledged ones, and removals, can still be merged. Large blobs
 of any kind stop next. The rest is for the metadata store and for small files, such as the copies of
-ledger entries.
+ledger entries. Against other programs, a preallocated file keeps a little space.
 """
 
 from __future__ import annotations
 
+import contextlib
 import errno
+import os
 import shutil
 from pathlib import Path
 
@@ -16,6 +18,7 @@ from refbank.errors import UnavailableError
 # Each reserve is the smaller of a share of the disk and a size.
 _UPLOAD_RESERVE = 0.08, 2 * 2**30
 _BLOB_RESERVE = 0.03, 2**28  # etcd allocates its log in files of 64 MB.
+_BALLAST_NAME, _BALLAST_BYTES = "disk-reserve", 2**24
 
 
 def _describe_shortage(directory: Path, byte_count: int, reserve: tuple[float, int]) -> str | None:
@@ -31,6 +34,22 @@ def _describe_shortage(directory: Path, byte_count: int, reserve: tuple[float, i
 
 def has_upload_space(directory: Path) -> bool:
     return _describe_shortage(directory, 0, _UPLOAD_RESERVE) is None
+
+
+def update_ballast(directory: Path) -> None:
+    """Delete the preallocated file once the disk is full, and create it when there is room."""
+    path = directory / _BALLAST_NAME
+    with contextlib.suppress(OSError):  # The node works without it.
+        if shutil.disk_usage(directory).free < _BALLAST_BYTES // 4:
+            path.unlink(missing_ok=True)
+        elif (
+            hasattr(os, "posix_fallocate")
+            and not (path.exists() and path.stat().st_size == _BALLAST_BYTES)
+            and _describe_shortage(directory, _BALLAST_BYTES, _UPLOAD_RESERVE) is None
+        ):
+            path.touch(0o600)
+            with path.open("r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, _BALLAST_BYTES)
 
 
 def check_upload_space(directory: Path, byte_count: int = 0) -> None:

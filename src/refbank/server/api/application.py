@@ -126,6 +126,8 @@ async def _list_members_in_scope(
             return holders
     elif is_ledger_path(endpoint.path) and node.peers.is_slow(node.peers.member):
         return node.peers.list_preferred(group)
+    if endpoint.path in (PIECES_PATH, *QUEUED_PATHS) and not node.disk.has_upload_space:
+        return [member for member in group if member != node.peers.member] or group
     return group if node.disk.can_write else node.peers.list_writable(group) or group
 
 

@@ -11,7 +11,7 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import MAX_JSON_BYTES, validate_name
-from refbank.server.api.forwarding import forward_request
+from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_json_response,
@@ -53,10 +53,16 @@ class HeadApi:
         node, catalog = self._node, self._node.catalog
         name = validate_name(request.match_info["part_type"], "part_type")
         part_type, group = catalog.part_types.get(name), node.peers.member.group
-        if group is None or (part_type is not None and part_type.group != group):
-            members = catalog.list_group(part_type.group) if part_type else catalog.list_voters()
+        members = catalog.list_group(part_type.group) if part_type else catalog.list_voters()
+        writable = node.peers.list_writable(members)
+        # A node that cannot write cannot fetch the versions that its history lacks.
+        has_substitute = (
+            writable and not node.disk.can_write and FORWARDED_HEADER not in request.headers
+        )
+        if group is None or (part_type is not None and part_type.group != group) or has_substitute:
             body = await read_body(request, MAX_JSON_BYTES)
-            return await forward_request(node, request, node.peers.list_admitted(members), body)
+            members = writable or node.peers.list_admitted(members)
+            return await forward_request(node, request, members, body)
         head = await read_message(request, SignedHead)
         return create_json_response(await self._check_head(request, name, head))
 

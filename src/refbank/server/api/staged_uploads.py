@@ -19,6 +19,7 @@ import numpy as np
 from refbank.errors import OverloadedError
 from refbank.protocol.uploads import IncompleteUploadError, parse_upload_size
 from refbank.server.concurrency import start_background_task
+from refbank.storage.disk_reserve import check_upload_space
 
 UploadKey = tuple[str, str]  # the credential ID and the upload ID
 
@@ -92,6 +93,7 @@ class StagedUploads:
         """Return the upload, which may be new, or raise OverloadedError."""
         if key in self._uploads:
             return self._uploads[key]
+        await asyncio.to_thread(check_upload_space, self._directory, parse_upload_size(key[1]))
         free_bytes = (await asyncio.to_thread(shutil.disk_usage, self._directory)).free
         limit_bytes = min(_MAX_STAGED_BYTES, _MAX_FREE_DISK_SHARE * free_bytes)
         upload = StagedUpload(self._directory, parse_upload_size(key[1]))

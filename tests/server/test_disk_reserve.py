@@ -1,0 +1,73 @@
+"""Uploads leave room for removals, and so does a preallocated file."""
+
+import errno
+import json
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from refbank import Client
+from refbank.errors import UnavailableError
+from refbank.storage.blobs import BlobStore
+from refbank.storage.disk_reserve import update_ballast
+from refbank.testing import LocalCluster
+from refbank.testing.faults.startup_code import install_startup_code
+
+# Makes a node's processes see a disk of 1 GB, with 6% free while the marker exists.
+SITE_MODULE = """
+import os, shutil
+read_usage = shutil.disk_usage
+def read_simulated_usage(path):
+    return read_usage(path)._replace(total=10**9, free=6 * 10**7 if os.path.exists(%s) else 10**9)
+shutil.disk_usage = read_simulated_usage
+"""
+
+
+def test_full_disks_refuse_uploads_and_still_publish_a_retraction(tmp_path):
+    def create_environment(index):
+        code = SITE_MODULE % json.dumps(str(tmp_path / f"full-{index}"))
+        return install_startup_code(tmp_path / f"site-{index}", code)
+
+    def submit_rows(sequence, timeout_seconds):
+        rows = np.random.default_rng(sequence).standard_normal((10, 16), np.float32)
+        options = {"sequence": sequence, "skip_review": True, "timeout_seconds": timeout_seconds}
+        return client.submit_contribution("door", rows, station_id="s", **options)
+
+    with (
+        LocalCluster(tmp_path / "cluster", 3, environment=create_environment) as cluster,
+        Client(cluster.endpoints[:1], cluster.admin_token) as client,
+    ):
+        client.create_part_type("door", 16, 200)
+        receipt = submit_rows(1, 300)
+        (tmp_path / "full-0").touch()  # The client's only node passes uploads on.
+        client.wait_until_published(submit_rows(2, 300), 300)
+        (tmp_path / "full-1").touch()
+        with pytest.raises(UnavailableError):
+            submit_rows(3, 5)
+        (tmp_path / "full-2").touch()
+        client.retract_contribution("door", receipt.contribution_id, reason="a defect")
+        version = client.wait_until_retracted("door", receipt.contribution_id, 300)
+        assert client.get_manifest("door", version).row_count == 10
+
+
+@pytest.fixture
+def usage(monkeypatch):
+    usage = SimpleNamespace(total=10**9, free=10**9)
+    monkeypatch.setattr("shutil.disk_usage", lambda _: usage)
+    return usage
+
+
+def test_only_small_blobs_may_use_the_last_reserve(tmp_path, usage):
+    blobs, usage.free = BlobStore(tmp_path), 3 * 10**7
+    assert blobs.write([bytes(1000)]) in blobs
+    with pytest.raises(OSError, match="removals and metadata") as failure:
+        blobs.write([bytes(2**16)] * 16)
+    assert failure.value.errno == errno.ENOSPC
+
+
+def test_the_ballast_is_freed_on_a_full_disk_and_returns_only_with_room(tmp_path, usage):
+    for usage.free, expects_ballast in [(10**9, True), (0, False), (2**24, False), (10**9, True)]:
+        update_ballast(tmp_path)
+        allocated_bytes = sum(512 * path.stat().st_blocks for path in tmp_path.iterdir())
+        assert (allocated_bytes >= 2**24) == expects_ballast

@@ -19,7 +19,7 @@ from refbank.protocol.messages import Text
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, Source
 from refbank.protocol.signatures import SigningKey, verify_signature
 
-REMOVED_ROWS_RESOURCE = "removed-rows"
+REMOVED_ROWS_RESOURCE = "replica/removed-rows"
 Lineage = tuple[str | None, str, str | None]  # a cluster ID, a part type ID and an epoch
 Digest = Annotated[str, Meta(max_length=64)]
 

@@ -45,7 +45,7 @@ _SCORING_PATHS = frozenset(
         SHARD_SCORES_PATH,
         PART_TYPE + "/replica/head",
         PART_TYPE + "/replica/blobs/{digest}",
-        PART_TYPE + "/removed-rows",
+        PART_TYPE + "/replica/removed-rows",
     }
 )
 # All that a scoring-only node may call with its own credential. None changes stored data, except

@@ -103,10 +103,14 @@ def test_only_a_large_backlog_is_sampled():
 @pytest.fixture
 def admit_upload():
     """Admit to a full bank on 2 cores, with a sampler that reports the given cost."""
-    head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
+    head = SimpleNamespace(
+        version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0, vector_count=0
+    )
     backlog = Backlog(
         SimpleNamespace(
-            catalog=SimpleNamespace(heads={"p": head}, add_removal_listener=lambda _: None)
+            catalog=SimpleNamespace(
+                heads={"p": head}, part_types={}, add_removal_listener=lambda _: None
+            )
         ),
         2,
     )
@@ -141,9 +145,11 @@ async def test_an_unreadable_tail_hides_no_other_part_type_from_the_scheduler():
 
 
 async def test_the_backlog_of_all_part_types_can_be_published_in_time():
-    head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
+    head = SimpleNamespace(
+        version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0, vector_count=0
+    )
     heads = {f"p{index}": head for index in range(30)}
-    catalog = SimpleNamespace(heads=heads, add_removal_listener=lambda _: None)
+    catalog = SimpleNamespace(heads=heads, part_types={}, add_removal_listener=lambda _: None)
     backlog, archive = Backlog(SimpleNamespace(catalog=catalog), 2), AsyncMock(part_type=PART_TYPE)
     vectors = np.broadcast_to(np.float32(0), (80_000, 256))  # about 250 s each
     archive.fetcher.run_with_blobs.return_value = [UNPRUNABLE]
@@ -157,11 +163,13 @@ async def test_the_backlog_of_all_part_types_can_be_published_in_time():
 
 
 class Group:
-    """One node's backlog of 30 full banks, on 2 cores. Each upload is sampled at `pair_seconds`."""
+    """One node's backlog of full banks, on 2 cores. Each upload is sampled at `pair_seconds`."""
 
-    def __init__(self, pair_seconds, node_count=1):
-        head = SimpleNamespace(version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0)
-        self.names = [f"p{index}" for index in range(30)]
+    def __init__(self, pair_seconds, node_count=1, part_type_count=30, score_bank=None):
+        head = SimpleNamespace(
+            version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0, vector_count=0
+        )
+        self.names = [f"p{index}" for index in range(part_type_count)]
         self.members = [SimpleNamespace(node_id=f"n{index}") for index in range(node_count)]
         self.catalog = SimpleNamespace(
             heads=dict.fromkeys(self.names, head),
@@ -182,6 +190,7 @@ class Group:
             2,
             AsyncMock(side_effect=self._archives.get),
             is_single_host=False,
+            score_bank=score_bank,
         )
 
     async def admit_upload(self, name, station_id, row_count):
@@ -237,6 +246,45 @@ async def test_part_types_that_cannot_merge_do_not_block_the_others():
     for name in group.names[:4]:
         group.add_polled_upload(name, 80_000, waiting_since=time.monotonic() - 901)
     await group.admit_upload("p29", "s", 4000)
+
+
+async def test_the_fixed_cost_of_many_small_versions_fits_the_deadline():
+    """With 1,000 part types, each of three nodes has published a small version in 4 s."""
+    group = Group(CLUSTERED, 3, part_type_count=1000)
+    group.catalog.heads.clear()
+    count = await group.count_admitted(group.names[:450], 1, 256)
+    assert 700 < 4 * count / 2 < 780
+
+
+@pytest.mark.parametrize(
+    ("bank_distance", "row_count", "expected"),
+    [
+        pytest.param(0.5, 4000, 40, id="covered rows"),
+        pytest.param(9.0, 4000, 5, id="far rows"),
+        pytest.param(9.0, 40_000, InvalidInputError, id="too many far rows"),
+        pytest.param(UnavailableError(), 40_000, 0, id="no replica"),
+    ],
+)
+async def test_the_history_behind_evicted_rows_counts(bank_distance, row_count, expected):
+    result = SimpleNamespace(distances=np.full(256, bank_distance))
+    is_down = isinstance(bank_distance, Exception)
+    group = Group(
+        CLUSTERED,
+        score_bank=AsyncMock(side_effect=bank_distance if is_down else None, return_value=result),
+    )
+    group.catalog.heads["p0"].vector_count = 200_000_000
+    archive = group._archives["p0"]
+    archive.read_manifest.return_value = SimpleNamespace(epsilon=0.01, separation=1.0)
+    vectors, count = np.random.default_rng(0).standard_normal((row_count, 8), np.float32), 0
+    with (
+        contextlib.suppress(OverloadedError),
+        pytest.raises(InvalidInputError)
+        if expected is InvalidInputError
+        else contextlib.nullcontext(),
+    ):
+        for count in range(41):
+            await group.backlog.admit_upload(archive, f"s{count}", f"c{count}", 100 * vectors)
+    assert count == (0 if expected is InvalidInputError else expected)
 
 
 async def test_pending_retractions_reduce_the_room():

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.protocol.messages import PartType
+from refbank.vectors import Vectors
 
 Seconds = NDArray[np.float64]
 
@@ -23,6 +24,22 @@ _BANK_PASS_COUNT, _SELECTION_PASS_COUNT = 2.5, 1.4
 _THREAD_EFFICIENCY = 0.85
 # Reading, indexing and writing a row, which is partly serial.
 _ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 20e-6, 0.35e-6, 3
+# An evicted row's vectors are read and scored again, and some of them then evict further rows.
+_CELLS_PER_EVICTION = 1.5
+_READ_SECONDS_PER_VALUE = 0.02e-6
+PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_entering_share`
+# Whatever its size, a version takes polls, transactions and writes of the whole catalog.
+_VERSION_SECONDS, _VERSION_SECONDS_PER_PART_TYPE = 1.0, 0.003
+
+
+def _fill_pair_seconds(pair_seconds: Seconds, dimension: int) -> Seconds:
+    worst_seconds = _UNPRUNED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
+    return np.nan_to_num(pair_seconds, nan=worst_seconds)
+
+
+def estimate_version_seconds(part_type_count: int) -> float:
+    """Return the time for which a version occupies its node, apart from its rows."""
+    return _VERSION_SECONDS + _VERSION_SECONDS_PER_PART_TYPE * part_type_count
 
 
 def estimate_merge_seconds(
@@ -37,18 +54,55 @@ def estimate_merge_seconds(
     `pair_seconds` holds each upload's sampled CPU time for one pair, or NaN for the worst case.
     """
     dimension, capacity, new_count = part_type.dimension, part_type.capacity, int(row_counts.sum())
-    worst_seconds = _UNPRUNED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
     pair_count: float = bank_row_count + new_count
     if pair_count > capacity:
         pair_count = _BANK_PASS_COUNT * bank_row_count
         pair_count += _SELECTION_PASS_COUNT * min(new_count, capacity)
-    search_seconds = pair_count * np.nan_to_num(pair_seconds, nan=worst_seconds)
+    search_seconds = pair_count * _fill_pair_seconds(pair_seconds, dimension)
     row_seconds = _ROW_SECONDS + _ROW_SECONDS_PER_VALUE * dimension
     seconds: Seconds = row_counts * (
         row_seconds / min(thread_count, _MAX_ROW_THREAD_COUNT)
         + search_seconds / (_THREAD_EFFICIENCY * thread_count)
     )
     return seconds
+
+
+def estimate_entering_share(
+    sample: Vectors, row_count: int, bank_distances: NDArray[np.floating], threshold: float
+) -> float:
+    """Return the share of an upload's `row_count` rows that a full bank will take.
+
+    `sample` has random rows of it, and `bank_distances` those of its first rows. A row enters if it
+    is beyond `threshold` from the bank; of n such rows within `threshold` of each other, one does.
+    """
+    rows = sample - sample.mean(axis=0, dtype=np.float64)
+    norms, count = np.square(rows).sum(axis=1), len(bank_distances)
+    is_near = norms[:count, None] + norms - 2 * rows[:count] @ rows.T <= threshold**2
+    np.fill_diagonal(is_near, False)
+    near_counts = is_near.sum(axis=1) * row_count / len(sample)
+    return float(np.mean((bank_distances > threshold) / (1 + near_counts)))
+
+
+def estimate_rescored_counts(
+    bank_row_count: int, vector_count: int, entering_counts: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return how many vectors of the history a merge scores again for each upload's evictions."""
+    covered_count = max(vector_count - bank_row_count, 0)
+    eviction_limit = max(bank_row_count, entering_counts.sum(), 1)
+    return _CELLS_PER_EVICTION * covered_count * entering_counts / eviction_limit
+
+
+def estimate_rescoring_seconds(
+    dimension: int,
+    bank_row_count: int,
+    rescored_counts: NDArray[np.float64],
+    pair_seconds: Seconds,
+    thread_count: int,
+) -> Seconds:
+    """Like `estimate_merge_seconds`, for the result of `estimate_rescored_counts`."""
+    search_seconds = bank_row_count * _fill_pair_seconds(pair_seconds, dimension)
+    vector_seconds = _READ_SECONDS_PER_VALUE * dimension + search_seconds
+    return rescored_counts * vector_seconds / (_THREAD_EFFICIENCY * thread_count)
 
 
 def estimate_refinement_seconds(dimension: int, pair_count: int, thread_count: int) -> float:

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
+from refbank.banks.costs import estimate_version_seconds
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.messages import PartType
 from refbank.quorum import compute_majority
@@ -23,6 +24,7 @@ from refbank.server.admission.backlog_limits import (
     PendingUpload,
     PendingUploads,
 )
+from refbank.server.admission.evictions import ScoreBank, select_sample_indices
 from refbank.server.admission.merge_costs import MergeCosts, has_near_zero_rows
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
@@ -74,8 +76,13 @@ class Backlog:
         open_archive: Callable[[str], Awaitable[Archive]] | None = None,
         *,
         is_single_host: bool = True,
+        score_bank: ScoreBank | None = None,
     ) -> None:
-        """Without `open_archive`, an upload starts no sampling of other part types."""
+        """Without `open_archive`, an upload starts no sampling of other part types.
+
+        Without `score_bank`, every new row counts as evicting one.
+        """
+        self._score_bank = score_bank
         self._open_archive, self._is_single_host = open_archive, is_single_host
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self.pending: dict[str, PendingWork] = {}
@@ -136,7 +143,7 @@ class Backlog:
             self._get_work(name),
         )
         if costs is None or costs.head != head:
-            costs = self._costs[name] = MergeCosts(part_type, head)
+            costs = self._costs[name] = MergeCosts(part_type, head, self._score_bank)
         costs.update_tail(work.tail if work else _EMPTY_TAIL, time.monotonic())
         return costs
 
@@ -158,6 +165,8 @@ class Backlog:
             time.monotonic() - work.waiting_since if work else 0.0,
             removal_seconds,
             bool(work and work.has_interrupted_removals),
+            vector_count=head.vector_count if head else 0,
+            version_seconds=estimate_version_seconds(len(self._catalog.part_types)),
         )
 
     def _estimate_backlogs(self) -> dict[str, tuple[float, float]]:
@@ -210,7 +219,9 @@ class Backlog:
     def _start_sampling(self, archive: Archive) -> asyncio.Task[None]:
         return self._samplings.start_task(
             f"sampling of {archive.name}",
-            lambda: self._get_costs(archive.part_type).sample_tail(archive, self.workers),
+            lambda: self._get_costs(archive.part_type).sample_tail(
+                archive, self.workers, self._create_context(archive.part_type)
+            ),
         )
 
     async def _sample_other_tails(self, archive: Archive, upload: PendingUpload) -> None:
@@ -255,6 +266,13 @@ class Backlog:
         is_screened = is_screened and not has_near_zero_rows(vectors)  # Screening passes those.
         name, upload = archive.name, PendingUpload(station_id, len(vectors), math.nan, is_screened)
         self._get_costs(archive.part_type).release_upload(contribution_id)  # of a failed attempt
+        if self._create_context(archive.part_type).may_rescore_much(len(vectors)):
+            costs, sample = (
+                self._get_costs(archive.part_type),
+                vectors[select_sample_indices(len(vectors))],
+            )
+            share = await costs.measure_share(archive, sample, len(vectors))
+            upload = replace(upload, entering_share=share)
         if (verdict := self._decide_admission(archive, upload)).needs_sample:
             self._waiting_counts[name] += 1
             try:

@@ -12,7 +12,13 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from refbank.banks.costs import Seconds, estimate_merge_seconds, estimate_refinement_seconds
+from refbank.banks.costs import (
+    Seconds,
+    estimate_merge_seconds,
+    estimate_refinement_seconds,
+    estimate_rescored_counts,
+    estimate_rescoring_seconds,
+)
 from refbank.protocol.messages import PartType
 
 MAX_BACKLOG_AGE_SECONDS = 400.0
@@ -39,6 +45,7 @@ class PendingUpload:
     row_count: int
     pair_seconds: float = np.nan  # see `estimate_merge_seconds`
     is_screened: bool = True  # False is known only to the node that admits the upload
+    entering_share: float = np.nan  # see `estimate_entering_share`; NaN counts as all rows
 
 
 @dataclass(frozen=True)
@@ -54,6 +61,14 @@ class MergeContext:
     # The group's other part types, with their unsampled uploads at the worst and at the least cost.
     other_seconds: float = 0.0
     least_other_seconds: float = 0.0
+    vector_count: int = 0  # of the history
+    version_seconds: float = 0.0  # the fixed cost
+
+    def may_rescore_much(self, row_count: int) -> bool:
+        """Return whether the entering share of `row_count` new rows is worth a search."""
+        costs = np.array([(np.nan, np.nan), (np.nan, 0.0)])
+        worst, least = (_estimate_seconds(self, np.array([row_count]), c[None]) for c in costs)
+        return bool(worst[0] - least[0] > _MIN_SAMPLING_GAIN_SECONDS)
 
     def compute_share_seconds(self, other_seconds: float) -> float:
         """Return how long this part type's merge may be, if the others' take `other_seconds`."""
@@ -79,35 +94,44 @@ class PendingUploads:
         indices = self._station_indices
         self._stations = np.array([indices.setdefault(u.station_id, len(indices)) for u in uploads])
         self._row_counts = np.array([upload.row_count for upload in uploads], np.int64)
-        self._pair_seconds = np.array([upload.pair_seconds for upload in uploads], np.float64)
+        self._samples = np.array([*map(_get_sample, uploads)], np.float64).reshape(-1, 2)
         self._cached_range: tuple[object, float, float] = None, 0.0, 0.0
 
     def estimate_seconds(self, context: MergeContext) -> Seconds:
-        """Return each upload's share of the merge's duration, without the slowdown."""
-        return _estimate_seconds(context, self._row_counts, self._pair_seconds)
+        """Return each upload's share of the merge's duration, without the slowdown.
+
+        Evictions count only where they are measured: their worst case is far from the usual one.
+        """
+        samples = np.stack([self._samples[:, 0], np.nan_to_num(self._samples[:, 1])], axis=1)
+        return _estimate_seconds(context, self._row_counts, samples)
 
     def estimate_range(self, context: MergeContext) -> tuple[float, float]:
         """Return the merge's duration with unsampled uploads at the least and the worst cost."""
-        key = (context.part_type, context.bank_row_count, context.thread_count)
+        key = (
+            context.part_type,
+            context.bank_row_count,
+            context.vector_count,
+            context.thread_count,
+        )
         if self._cached_range[0] != key:  # Each admission needs that of every other part type.
-            least = _estimate_seconds(context, self._row_counts, np.nan_to_num(self._pair_seconds))
-            self._cached_range = (
-                key,
-                float(least.sum()),
-                float(self.estimate_seconds(context).sum()),
-            )
+            least = _estimate_seconds(context, self._row_counts, np.nan_to_num(self._samples))
+            worst = _estimate_seconds(context, self._row_counts, self._samples)
+            self._cached_range = key, float(least.sum()), float(worst.sum())
         _, least_seconds, seconds = self._cached_range
+        fixed_seconds = context.removal_seconds
+        if fixed_seconds or len(self._row_counts):
+            fixed_seconds += context.version_seconds
         return (
-            context.slowdown * least_seconds + context.removal_seconds,
-            context.slowdown * seconds + context.removal_seconds,
+            context.slowdown * least_seconds + fixed_seconds,
+            context.slowdown * seconds + fixed_seconds,
         )
 
     def decide_admission(self, upload: PendingUpload, context: MergeContext) -> AdmissionDecision:
         station = self._station_indices.get(upload.station_id, len(self._station_indices))
         stations = np.append(self._stations, station).astype(np.int64)
         row_counts = np.append(self._row_counts, upload.row_count)
-        pair_seconds = np.append(self._pair_seconds, upload.pair_seconds)
-        is_own, is_unsampled = stations == station, np.isnan(pair_seconds)
+        samples = np.vstack([self._samples, _get_sample(upload)])
+        is_own, is_unsampled = stations == station, np.isnan(samples[:, 0])
 
         def find_refusal(seconds: Seconds, other_seconds: float) -> str | None:
             if context.has_interrupted_removals:
@@ -124,7 +148,7 @@ class PendingUploads:
                 ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
                 (
                     "s of merging beside other part types",
-                    total_seconds + context.removal_seconds,
+                    total_seconds + context.removal_seconds + context.version_seconds,
                     context.compute_share_seconds(other_seconds),
                 ),
                 ("bytes", row_bytes * row_counts.sum(), _MAX_BYTES),
@@ -142,11 +166,11 @@ class PendingUploads:
                     return f"{value:.0f} {unit} (limit {limit:.0f})"
             return None
 
-        seconds = _estimate_seconds(context, row_counts, pair_seconds)
-        least_seconds = _estimate_seconds(context, row_counts, np.nan_to_num(pair_seconds))
+        seconds = _estimate_seconds(context, row_counts, samples)
+        least_seconds = _estimate_seconds(context, row_counts, np.nan_to_num(samples))
         refusal = find_refusal(seconds, context.other_seconds)
         is_final = find_refusal(least_seconds, context.least_other_seconds) is not None
-        gain_seconds = context.slowdown * (seconds - least_seconds)[is_unsampled].sum()
+        gain_seconds = context.slowdown * (seconds - least_seconds).sum()
         threshold = _MIN_SAMPLING_GAIN_SECONDS if refusal else _MAX_UNSAMPLED_SECONDS
         unsampled_count = int(row_counts[is_unsampled].sum())
         refinement_seconds = estimate_refinement_seconds(
@@ -165,7 +189,7 @@ class PendingUploads:
         is_uncertain |= tied_seconds > max_tied_seconds
         if refusal and find_refusal(seconds, 0.0) is None:  # Any part type's sample may admit it.
             is_uncertain = True
-        own_seconds = float(_estimate_seconds(context, row_counts[-1:], pair_seconds[-1:])[0])
+        own_seconds = float(PendingUploads([upload]).estimate_seconds(context)[0])
         return AdmissionDecision(
             refusal,
             own_seconds,
@@ -181,9 +205,25 @@ def sum_admitted_seconds(estimates: Sequence[float]) -> float:
     return min(sum(estimates), _MAX_SECONDS + max(largest_seconds - _MAX_STATION_SECONDS, 0.0))
 
 
+def _get_sample(upload: PendingUpload) -> tuple[float, float]:
+    return upload.pair_seconds, upload.entering_share
+
+
 def _estimate_seconds(
-    context: MergeContext, row_counts: NDArray[np.int64], pair_seconds: Seconds
+    context: MergeContext, row_counts: NDArray[np.int64], samples: NDArray[np.float64]
 ) -> Seconds:
-    return estimate_merge_seconds(
-        context.part_type, context.bank_row_count, row_counts, pair_seconds, context.thread_count
+    """`samples` has a row from `_get_sample` for each upload."""
+    part_type, bank_count, thread_count = (
+        context.part_type,
+        context.bank_row_count,
+        context.thread_count,
+    )
+    pair_seconds, entering_counts = (
+        samples[:, 0],
+        np.nan_to_num(samples[:, 1], nan=1.0) * row_counts,
+    )
+    rescored_counts = estimate_rescored_counts(bank_count, context.vector_count, entering_counts)
+    seconds = estimate_merge_seconds(part_type, bank_count, row_counts, pair_seconds, thread_count)
+    return seconds + estimate_rescoring_seconds(
+        part_type.dimension, bank_count, rescored_counts, pair_seconds, thread_count
     )

@@ -10,9 +10,16 @@ from dataclasses import replace
 import numpy as np
 
 from refbank.banks.contributions import compute_digest_key
-from refbank.banks.tasks import Leaf
+from refbank.banks.tasks import Leaf, create_leaf_table
+from refbank.banks.vector_reader import VectorReader
+from refbank.protocol.ledger import Contribution
 from refbank.protocol.messages import PartType
-from refbank.server.admission.backlog_limits import PendingUpload, PendingUploads
+from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
+from refbank.server.admission.evictions import (
+    ScoreBank,
+    measure_entering_share,
+    select_sample_indices,
+)
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import Head
 from refbank.server.ledger.tail import Tail
@@ -35,18 +42,29 @@ def has_near_zero_rows(vectors: Vectors) -> bool:
     return bool(is_near_zero.mean() > _MAX_NEAR_ZERO_SHARE)
 
 
+def _create_leaf(contribution: Contribution) -> Leaf:
+    receipt = contribution.receipt
+    return Leaf(contribution.blob, 0, receipt.row_count, compute_digest_key(receipt.digest))
+
+
 class MergeCosts:
-    def __init__(self, part_type: PartType, head: Head | None) -> None:
-        self.part_type, self.head = part_type, head
+    def __init__(
+        self, part_type: PartType, head: Head | None, score_bank: ScoreBank | None
+    ) -> None:
+        self.part_type, self.head, self._score_bank = part_type, head, score_bank
         self._tail = Tail()
         self._reservations: dict[str, tuple[float, PendingUpload]] = {}  # with their expiry times
         self._pair_seconds: dict[str, float] = {}  # by contribution ID
+        self._entering_shares: dict[str, float] = {}  # likewise
         self._uploads: PendingUploads | None = None
 
     def list_tail_uploads(self, tail: Tail) -> list[PendingUpload]:
         return [
             PendingUpload(
-                r.station_id, r.row_count, self._pair_seconds.get(r.contribution_id, np.nan)
+                r.station_id,
+                r.row_count,
+                self._pair_seconds.get(r.contribution_id, np.nan),
+                entering_share=self._entering_shares.get(r.contribution_id, np.nan),
             )
             for r in (contribution.receipt for contribution in tail.contributions)
         ]
@@ -66,6 +84,8 @@ class MergeCosts:
         self._uploads = None
         if not np.isnan(upload.pair_seconds):
             self._pair_seconds[contribution_id] = upload.pair_seconds
+        if not np.isnan(upload.entering_share):
+            self._entering_shares[contribution_id] = upload.entering_share
 
     def release_upload(self, contribution_id: str) -> None:
         if self._reservations.pop(contribution_id, None):
@@ -77,8 +97,33 @@ class MergeCosts:
             self._uploads = PendingUploads([*self.list_tail_uploads(self._tail), *reserved])
         return self._uploads
 
-    async def sample_tail(self, archive: Archive, workers: WorkerPool) -> None:
+    async def measure_share(self, archive: Archive, sample: Vectors, row_count: int) -> float:
+        """See `measure_entering_share`."""
+        if self._score_bank is None or self.head is None:
+            return np.nan
+        return await measure_entering_share(
+            archive, self._score_bank, self.head.digest, sample, row_count
+        )
+
+    async def _measure_tail_shares(self, archive: Archive) -> None:
+        def read_sample(leaf: Leaf) -> Vectors:
+            table, dimension = create_leaf_table([leaf]), self.part_type.dimension
+            reader = VectorReader(archive.store.blobs, table, dimension)
+            return reader.read_vectors(select_sample_indices(leaf.row_count))
+
+        for contribution in self._tail.contributions:
+            if (receipt := contribution.receipt).contribution_id not in self._entering_shares:
+                sample = await archive.fetcher.read_locally(read_sample, _create_leaf(contribution))
+                if np.isnan(share := await self.measure_share(archive, sample, receipt.row_count)):
+                    return
+                self._entering_shares[receipt.contribution_id], self._uploads = share, None
+
+    async def sample_tail(
+        self, archive: Archive, workers: WorkerPool, context: MergeContext
+    ) -> None:
         """Measure the tail's unsampled uploads."""
+        if context.may_rescore_much(self._tail.row_count):
+            await self._measure_tail_shares(archive)
         started_at, contributions = time.monotonic(), self._tail.contributions
         unsampled = [
             c for c in contributions if c.receipt.contribution_id not in self._pair_seconds
@@ -108,10 +153,7 @@ class MergeCosts:
     async def _run_sampler(
         self, archive: Archive, workers: WorkerPool, function_name: str, *arguments: object
     ) -> list[float]:
-        leaves = [
-            Leaf(c.blob, 0, c.receipt.row_count, compute_digest_key(c.receipt.digest))
-            for c in self._tail.contributions
-        ]
+        leaves = list(map(_create_leaf, self._tail.contributions))
         manifest = await archive.read_manifest(self.head.digest) if self.head else None
         await archive.fetcher.fetch_blobs([leaf.blob for leaf in leaves])
         results: list[float] = await archive.fetcher.run_with_blobs(

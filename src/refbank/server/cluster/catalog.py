@@ -52,6 +52,7 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     row_count: int
     coverage_radius: float
     published_at: float
+    vector_count: int = 0  # as in the manifest; 0 after a restore, or from release 0.5.0
     merge_slowdown: float = 1.0  # the duration of recent merges over their estimate
     retracted_version: int | None = None  # as in HeadStatement
     retraction_budget: int | None = None  # of the next version; see retraction_budget.py

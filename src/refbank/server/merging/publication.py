@@ -255,6 +255,7 @@ class Publication:
             digest=draft.digest,
             next_version=draft.version + 1,
             row_count=draft.row_count,
+            vector_count=draft.vector_count,
             coverage_radius=draft.coverage_radius,
             published_at=time.time(),
             merge_slowdown=slowdown,

@@ -115,7 +115,7 @@ class Node:
         )
         self.feature_level = FeatureLevel(self.coordinator)
         self.identity = IdentityMonitor(config, self.coordinator)
-        self._downloader = Downloader(self.transport)
+        self._downloader = Downloader(self.transport, self.peers.is_congested)
         self.archives = Archives(
             config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self._downloader
         )
@@ -188,6 +188,7 @@ class Node:
             merge_thread_count,
             self.archives.open_archive,
             is_single_host=config.metadata != "etcd",
+            score_bank=self.scoring.score_bank,
         )
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory

@@ -24,6 +24,7 @@ from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.archive.archive import Archive, StoreRequest
 from refbank.server.archive.blob_download import SIZE_HEADER
 from refbank.server.archive.prepared_compaction import CompactionRequest
+from refbank.server.archive.transfer_turns import MAX_SMALL_BLOB_BYTES, TransferTurns
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.member_announcements import (
     CATALOG_PATH,
@@ -44,7 +45,7 @@ _MAX_MESSAGE_BYTES = 2**26
 
 class InternalApi:
     def __init__(self, node: Node) -> None:
-        self._node = node
+        self._node, self._turns = node, TransferTurns(node.peers.is_congested)
 
     def list_endpoints(self) -> list[Endpoint]:
         part_type = "/internal/part-types/{part_type}"
@@ -162,13 +163,16 @@ class InternalApi:
         response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE, SIZE_HEADER: str(size)})
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)
-        # The receiver rejects a truncated response.
-        with contextlib.suppress(UnavailableError, OSError):
-            # Stalled writes can occupy every I/O thread.
-            while chunk := await self._node.disk.watch_request(
-                asyncio.to_thread(next, chunks, b"")
-            ):
-                await response.write(chunk)
+        async with (
+            self._turns.take_turn() if size > MAX_SMALL_BLOB_BYTES else contextlib.nullcontext()
+        ):
+            # The receiver rejects a truncated response.
+            with contextlib.suppress(UnavailableError, OSError):
+                # Stalled writes can occupy every I/O thread.
+                while chunk := await self._node.disk.watch_request(
+                    asyncio.to_thread(next, chunks, b"")
+                ):
+                    await response.write(chunk)
         return response
 
     async def list_packs(self, request: web.Request) -> web.Response:

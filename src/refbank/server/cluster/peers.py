@@ -202,6 +202,15 @@ class Peers:
         state = self.get_state(member)
         return state is not None and state.has_link_delay and self.is_slow(member)
 
+    def is_congested(self) -> bool:
+        """Return whether this node's link is slow, also if that makes it lose heartbeats."""
+        if not self.link_delay.get_delay_seconds(time.monotonic()):
+            return False
+        group = self._catalog.list_group(self.member.group)
+        return self.is_slow(self.member) or not is_majority(
+            len(self.list_writable(group)), len(group)
+        )
+
     def list_preferred(self, members: Iterable[Member]) -> list[Member]:
         """Return the writable `members` that are not slow."""
         return [member for member in self.list_writable(members) if not self.is_slow(member)]

@@ -12,10 +12,12 @@ import pytest
 from refbank import errors
 from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Retraction, Withdrawal
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
+from refbank.replication.removed_row_list import RemovedRowList
 from refbank.search import ExactIndex
 from refbank.server.admission.backlog import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import update_part_type
+from refbank.server.distribution.removed_rows_reader import read_removed_rows
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.ledger.tail import Tail, format_entry_keys
 from refbank.server.merging import decisions, removal_merge
@@ -234,10 +236,10 @@ async def test_uploads_are_published_if_applying_all_retractions_fails(nodes, mo
     assert list_retracted_versions(nodes[0]) == [0, 2, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="an upload's deadline comes before a slow retraction")
-async def test_the_next_version_applies_a_slow_bulk_retraction(nodes, monkeypatch):
+async def test_the_guard_covers_a_slow_bulk_retraction_that_spans_versions(nodes, monkeypatch):
     await publish_after_failed_attempt(nodes[0], monkeypatch, "timeout")
-    assert list_retracted_versions(nodes[0]) == [2, 2, 0]
+    statement, ranges = await read_removed_rows(nodes[0].archive, RemovedRowList())
+    assert (ranges.bounds.tolist(), statement.clean_version) == ([0, 10], None)
 
 
 async def test_a_slow_retraction_that_delays_no_entry_takes_one_version(nodes, monkeypatch):

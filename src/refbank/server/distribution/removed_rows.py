@@ -146,12 +146,12 @@ class RemovedRowsFeed:
             position = RemovalPosition.from_head(read_statement(head))
             if position.epoch is not None:
                 subscription.head, subscription.head_position = head, position
-                if subscription.needs_fetch:
-                    self._tasks.start_task(
-                        f"following the removed rows of {part_type.part_type_id}",
-                        functools.partial(self._follow_head, subscription),
-                    )
                 subscription.changed.notify()
+        if subscription.needs_fetch:
+            self._tasks.start_task(
+                f"following the removed rows of {part_type.part_type_id}",
+                functools.partial(self._follow_head, subscription),
+            )
         return subscription
 
     async def update_lists(self) -> None:

@@ -23,7 +23,7 @@ CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a poo
 _RESTART_SECONDS = 30.0  # how long a node that was asked to stop keeps its shards
 _UNREACHABLE_SECONDS = 6.0  # the same for one whose heartbeats are late, as on a congested link
 _RETRACTION_LOAD_SECONDS = 60.0  # A plant's parts do not cross its link for an ordinary download.
-_MAX_RETRACTION_LAG_SECONDS = 900.0  # as for a station's replica
+_MAX_RETRACTION_LAG_SECONDS = 900.0  # for clients without a removal guard
 
 
 class StageRequest(msgspec.Struct, frozen=True, kw_only=True):

@@ -26,7 +26,9 @@ from refbank import AsyncClient
 from refbank.concurrency import log_loop_error, run_coroutine
 from refbank.errors import RefbankError
 from refbank.protocol import transport
+from refbank.protocol.credentials import create_credential
 from refbank.protocol.messages import PartTypeSettings
+from refbank.server.config import read_node_config
 from refbank.simulation.mixture import DIMENSION, Mixture
 from refbank.testing import LocalCluster
 from refbank.vectors import compute_vectors_digest
@@ -116,15 +118,10 @@ def run_process(cores, results, function, *arguments):
     results.put(run_coroutine(function(*arguments)))
 
 
-async def create_tokens(cluster, count):
-    async with cluster.create_async_client() as client:
-        slots = asyncio.Semaphore(16)
-
-        async def create_token(index):
-            async with slots:
-                return (await client.create_credential("station", f"s{index}")).token
-
-        return await asyncio.gather(*map(create_token, range(count)))
+def create_tokens(cluster, count):
+    """Sign them here, since a node reads all earlier credentials to create one."""
+    keyring = read_node_config(cluster.get_config_path(0)).read_keyring()
+    return [keyring.issue_token(create_credential("station", f"s{i}")) for i in range(count)]
 
 
 def create_banks(client, part_type_count):
@@ -162,7 +159,7 @@ def format_latencies(latencies):
 
 def run_storm(cluster, options, live_core, load_cores):
     create_banks(cluster.create_client(), options.part_type_count)
-    tokens = run_coroutine(create_tokens(cluster, options.station_count + LIVE_STATION_COUNT))
+    tokens = create_tokens(cluster, options.station_count + LIVE_STATION_COUNT)
     stations = list(enumerate(tokens[: options.station_count]))
     addresses, context = (cluster.endpoints, cluster.ca_certificate), multiprocessing
     ready, stopped = context.Barrier(2), context.Event()

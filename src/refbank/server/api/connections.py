@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import resource
+import time
 from collections import defaultdict
 from collections.abc import Container
 
@@ -11,8 +12,8 @@ from aiohttp import web
 
 from refbank.errors import OverloadedError
 from refbank.protocol.messages import Credential
+from refbank.server.network.handshakes import AUTHENTICATION_SECONDS
 
-AUTHENTICATION_SECONDS = 15.0  # for the TLS handshake and the first authenticated request's headers
 _MAX_CONNECTION_COUNT = 16_384  # of one credential, and at most half of the file descriptors
 
 
@@ -33,8 +34,10 @@ class Connection(web.RequestHandler):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        loop = asyncio.get_running_loop()
-        self._authentication_timer = loop.call_later(AUTHENTICATION_SECONDS, self.abort)
+        seconds = (
+            AUTHENTICATION_SECONDS - time.monotonic() + transport.get_extra_info("accepted_at")
+        )
+        self._authentication_timer = asyncio.get_running_loop().call_later(seconds, self.abort)
 
     def connection_lost(self, exc: BaseException | None) -> None:
         self.clear_credential()

@@ -28,7 +28,7 @@ from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
 from refbank.protocol.packs import PackSummary
 from refbank.protocol.removed_rows import RemovedRowsQuery, RemovedRowsResponse
 from refbank.protocol.replication import HeadQuery, HeadResponse
-from refbank.protocol.scores import DIGEST_HEADER, VERSION_HEADER
+from refbank.protocol.scores import DIGEST_HEADER, EPOCH_HEADER, VERSION_HEADER
 from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server.api import (
@@ -538,6 +538,7 @@ class DocumentBuilder:
             success["headers"] = {
                 VERSION_HEADER: {"required": True, "schema": {"type": "integer"}},
                 DIGEST_HEADER: {"required": True, "schema": {"type": "string"}},
+                EPOCH_HEADER: {"schema": {"type": "string"}},
             }
         responses = {"200": success}
         if operation.response is None:

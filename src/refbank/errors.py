@@ -29,10 +29,6 @@ class NotFoundError(RefbankError):
     code = "not_found"
     http_status = 404
 
-    def __init__(self, *arguments: object, max_deleted_version: int | None = None) -> None:
-        super().__init__(*arguments)
-        self.max_deleted_version = max_deleted_version  # of a deleted part type, if a node names it
-
 
 class ConflictError(RefbankError):
     """The name or identity already exists with different content."""

@@ -148,3 +148,14 @@ async def test_head_from_before_the_floor_was_raised_is_a_confirmation(scorer):
     scorer.raise_floor(7, "7")
     await refresh_route(scorer, 6, age_seconds=3600.0)
     assert scorer.confirmation[0] == 6
+
+
+@pytest.mark.parametrize("is_route_first", [False, True])
+async def test_head_below_a_stored_floor_confirms_nothing(scorer, is_route_first):
+    """The station starts after a rollback, and the route's confirmation precedes its start."""
+    if is_route_first:
+        await refresh_route(scorer, 2, age_seconds=2.0)
+    scorer.raise_floor(7, "7", is_stored=True)
+    if not is_route_first:
+        await refresh_route(scorer, 2, age_seconds=2.0)
+    assert scorer.confirmation is None

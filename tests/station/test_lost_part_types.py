@@ -9,6 +9,8 @@ import pytest
 
 from refbank import errors
 from refbank.protocol.ledger import compute_contribution_id
+from refbank.station.deletion_record import Deletion
+from refbank.station.state_files import write_state_file
 from refbank.vectors import compute_vectors_digest
 
 from .test_restores import clusters, create_part_type_after_backup  # noqa: F401
@@ -88,3 +90,13 @@ def test_a_retraction_follows_the_replacement_of_an_empty_part_type(clientless_l
     receipt = client.submit_contribution(name, defect, station_id="s", sequence=1)
     assert receipt.contribution_id == contribution_id
     assert client.get_contribution(name, contribution_id).retraction.reason == "a defect"
+
+
+def test_a_deletion_that_release_0_5_has_recorded_prevents_resends(line):
+    line.create_part_type()
+    with line.open_station() as station:
+        station.add_approved_patches(line.sample_patches(5))
+    deletion = Deletion(cluster=line.client.get_cluster_identity(), name=line.part_type, version=0)
+    write_state_file(line.directory / "s1" / "deletion", deletion)
+    with pytest.raises(errors.NotFoundError, match="was deleted before a restore"):
+        line.open_station()

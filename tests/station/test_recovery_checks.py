@@ -1,11 +1,9 @@
 """Passes on a recovery's new versions wait until the cluster has checked the stored heads."""
 
-from types import SimpleNamespace
-
 import pytest
 
 from refbank import Client, errors
-from refbank.station import head_tracker
+from refbank.station import epoch_checks, head_tracker
 from refbank.testing import LocalCluster
 
 from .test_restores import import_vectors, recover_snapshot, take_snapshot
@@ -76,24 +74,39 @@ def test_parts_pass_after_a_lossless_recovery_although_a_node_names_the_old_head
         line.wait_until(passes_on_new_version)
 
 
-@pytest.mark.parametrize(
-    "elapsed_seconds",
-    [
-        3600,
-        pytest.param(
-            50,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a long absence leaves the same gap"
-            ),
-        ),
-    ],
-)
-def test_a_second_recovery_is_recognized_by_its_first_version(monkeypatch, elapsed_seconds):
-    version = 1_800_000_000_000  # of the first recovery
-    head = SimpleNamespace(version=version + 1, retracted_version=version + 1, cluster=None)
-    monkeypatch.setattr(head_tracker, "read_statement", lambda signed: signed)
-    tracker = SimpleNamespace(
-        _heads=[head], _checked_version=head.version, _binding=SimpleNamespace(identity=None)
-    )
-    second_version = version + 1000 * elapsed_seconds
-    assert head_tracker.HeadTracker._awaits_recovery_check(tracker, second_version)
+@pytest.mark.parametrize("scoring", ["cluster", "local"])
+def test_a_second_recovery_is_recognized_by_its_epoch(
+    clientless_line, single_node_cluster, tmp_path, monkeypatch, scoring
+):
+    """Its first version is only seconds above the station's, and its heads do not arrive."""
+
+    def refuse_request(*_, **__):
+        raise errors.UnavailableError("no response")
+
+    def has_new_version():
+        verdicts.append(station.inspect_part(line.sample_patches(20), timeout_seconds=60))
+        return (verdicts[-1].version or 0) > version
+
+    line, cluster, verdicts = clientless_line, single_node_cluster, []
+    take_snapshot(cluster, tmp_path / "first")
+    recover_snapshot(cluster, tmp_path / "first")
+    line.retract_contribution(import_vectors(line, line.sample_patches(1, offset=3)))
+    take_snapshot(cluster, tmp_path / "second")
+    version = line.get_head().version
+    with line.open_station(client=cluster.create_client(), scoring=scoring) as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        line.wait_until(lambda: station.inspect_part(line.sample_patches(20)).outcome == "pass")
+        station._components._heads.check_history(30)
+        with monkeypatch.context() as patch:
+            patch.setattr(epoch_checks, "_VERSIONS_PER_LEGACY_EPOCH", 2**60)
+            for name in ("check_signed_head", "get_signed_head"):
+                patch.setattr(Client, name, refuse_request)
+            recover_snapshot(cluster, tmp_path / "second")
+            line.wait_until(has_new_version)
+            assert verdicts[-1].reason.startswith("after a restore or a recovery")
+        line.wait_until(lambda: has_new_version() and verdicts[-1].outcome == "pass")
+
+
+def test_a_recovery_of_release_0_5_is_recognized_by_its_first_version():
+    epochs = [epoch_checks.identify_epoch("c", None, v) for v in (7, 8, 1_800_000_000_000)]
+    assert epochs[0] == epochs[1] == ("c", "0") != epochs[2]

@@ -7,7 +7,9 @@ import time
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from refbank import errors
 from refbank.banks.version_numbers import MAX_CLAIMED_VERSION
 from refbank.client.restore import open_restore_client
 from refbank.concurrency import run_coroutine
@@ -27,7 +29,14 @@ main()
 """
 
 
+def present_statement(line, statement):
+    head = SignedHead(statement=msgspec.json.encode(statement).decode(), signature="")
+    assert line.client.check_signed_head(line.part_type, head).outcome == "obsolete"
+
+
 def restore_with_fast_clock(clusters):  # noqa: F811
+    """The restore's first version and its time are both ahead."""
+
     async def begin_restore():
         config = read_config_file(clusters._cluster.client_config_path, ClientConfig)
         async with open_restore_client(config) as restore:
@@ -36,6 +45,12 @@ def restore_with_fast_clock(clusters):  # noqa: F811
     clusters.start_cluster()
     run_coroutine(begin_restore())
     clusters.run_command("restore", "backup")
+    line = clusters._line
+    statement = read_statement(line.client.get_signed_head(line.part_type))
+    restored_at_ms = int(1000 * (time.time() + LEAD_SECONDS))
+    sibling = replace(statement.cluster, cluster_id="sibling", restored_at_ms=restored_at_ms)
+    present_statement(line, replace(statement, cluster=sibling, version=1))
+    assert line.client.fetch_cluster_identity().restored_at_ms > restored_at_ms
 
 
 def wait_for_pass(line, station):
@@ -76,11 +91,36 @@ def test_a_second_restore_continues_above_the_fast_clock_of_the_first(
     assert line.client.list_contributions(line.part_type)[-1].first_vector_id > lost_vector_id
 
 
+def test_a_station_does_not_return_to_a_replaced_restore(clientless_line, clusters):  # noqa: F811
+    line = clientless_line
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    clusters.sync_station(patches=line.sample_patches(5))
+    replaced = clusters._cluster
+    clusters.restore_backup("backup")
+    with clusters.open_station() as station:
+        line.sync_station(station)
+        heads, cluster_id = (
+            station._components._heads,
+            line.client.get_cluster_identity().cluster_id,
+        )
+        line.wait_until(
+            lambda: (
+                heads.check_history(30)
+                or [read_statement(h).cluster.cluster_id for h in heads._heads] == [cluster_id]
+            )
+        )
+    with (
+        LocalCluster(replaced.client_config_path.parent) as cluster,
+        line.open_station(client=cluster.create_client()) as station,
+        pytest.raises(errors.ForeignClusterError),
+    ):
+        station._components._heads.check_history(30)
+
+
 def test_a_claim_cannot_exhaust_the_vector_ids(clientless_line, clusters):  # noqa: F811
     def present_version(version):
-        encoded = msgspec.json.encode(msgspec.structs.replace(statement, version=version))
-        head = SignedHead(statement=encoded.decode(), signature="")
-        assert line.client.check_signed_head(line.part_type, head).outcome == "obsolete"
+        present_statement(line, replace(statement, version=version))
         return line.publish_vectors(line.sample_patches(1, offset=3))
 
     line = clientless_line

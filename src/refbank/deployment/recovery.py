@@ -356,7 +356,7 @@ class _Recovery:
             **{key: msgspec.json.encode(head) for key, head in heads.items()},
             keys.MEMBERS: msgspec.json.encode(members),
             keys.EPOCH: str(epoch).encode(),
-            keys.EPOCH_NONCE: extend_epoch_lineage(update.records, epoch),
+            keys.EPOCH_LINEAGE: extend_epoch_lineage(update.records, epoch),
             keys.FIRST_VERSION: str(epoch).encode(),
             keys.CATALOG_CHANGED: b"1",
         }

@@ -34,7 +34,7 @@ class Ancestor(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class ClusterIdentity(msgspec.Struct, frozen=True, kw_only=True):
-    """Only `ancestors` and `restored_at_ms` ever change, when a restore completes."""
+    """Only `ancestors` and `restored_at_ms` ever change: in a restore, and to follow a sibling."""
 
     cluster_id: str
     authority_digest: str | None = None
@@ -86,6 +86,15 @@ def classify_cluster(stored: ClusterIdentity | None, observed: ClusterIdentity) 
 def shares_history(stored: ClusterIdentity, observed: ClusterIdentity) -> bool:
     """Return whether `observed` was restored from `stored`, or from one of its ancestors."""
     return any(a.may_equal(b) for a in observed.ancestors for b in stored.list_lineage())
+
+
+def is_earlier_sibling(stored: ClusterIdentity, observed: ClusterIdentity) -> bool:
+    """Return whether `observed` is foreign only because of the time of its restore."""
+    later = msgspec.structs.replace(observed, restored_at_ms=stored.started_at_ms + 1)
+    return (classify_cluster(stored, observed), classify_cluster(stored, later)) == (
+        "foreign",
+        "descendant",
+    )
 
 
 def compute_authority_digest(ca_certificate: Path) -> str:

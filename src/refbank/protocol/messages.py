@@ -248,4 +248,3 @@ class ErrorResponse(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     code: str
     message: str
     review: ReviewNotice | None = None
-    max_deleted_version: int | None = None  # if the part type was deleted; 0 if it had no version

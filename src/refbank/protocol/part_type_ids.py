@@ -101,8 +101,7 @@ def create_replacement_error(part_type: PartType, part_type_id: str | None) -> N
         return NotFoundError(
             f"the first part_type={name!r} was deleted, and the name now belongs to another part "
             f"type. A caller that is meant to use it passes part_type_id={current_id}; a Station "
-            "needs a new state_directory",
-            max_deleted_version=part_type.first_version - 1,
+            "needs a new state_directory"
         )
     advice = (
         ". If a restore or a recovery has lost the former, `refbank status` gives the command "
@@ -111,10 +110,7 @@ def create_replacement_error(part_type: PartType, part_type_id: str | None) -> N
     return NotFoundError(
         f"part_type_id={part_type_id!r} was deleted or lost, and the name {name!r} now belongs to "
         f"part_type_id={current_id!r}. A Station that is meant to use it needs a new "
-        "state_directory" + advice * is_lost_id(part_type, part_type_id),
-        max_deleted_version=None
-        if is_lost_id(part_type, part_type_id)
-        else part_type.first_version - 1,
+        "state_directory" + advice * is_lost_id(part_type, part_type_id)
     )
 
 

@@ -18,6 +18,7 @@ from refbank.vectors import VectorIds, convert_to_array
 
 VERSION_HEADER = "Refbank-Version"
 DIGEST_HEADER = "Refbank-Digest"
+EPOCH_HEADER = "Refbank-Epoch"
 SHARD_SCORES_PATH = "/v1/shard-scores"
 PATCHES_PER_PART = 800  # the unit of load and latency estimates
 
@@ -83,6 +84,7 @@ class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     version: int = 0
     digest: str = ""
+    epoch: str | None = None
     utilization: float = 0.0  # recent share of the node's scoring threads in use
     seconds: float = 0.0  # from the end of the request to this reply
     error: ErrorResponse | None = None
@@ -105,6 +107,7 @@ class ScoreResult:
     digest: str
     distances: NDArray[np.floating[Any]]  # float32; float64 between shards
     vector_ids: VectorIds
+    epoch: str | None = None  # of the scoring node's catalog; see HeadStatement
 
     def encode_body(self) -> bytes:
         records = np.empty(len(self.distances), [("distance", "<f4"), ("vector_id", "<i8")])
@@ -112,7 +115,8 @@ class ScoreResult:
         return b"".join(encode_array(records))
 
     def encode_headers(self) -> dict[str, str]:
-        return {VERSION_HEADER: str(self.version), DIGEST_HEADER: self.digest}
+        headers = {VERSION_HEADER: str(self.version), DIGEST_HEADER: self.digest}
+        return headers if self.epoch is None else headers | {EPOCH_HEADER: self.epoch}
 
     @classmethod
     def decode(cls, headers: Mapping[str, str], body: bytes) -> ScoreResult:
@@ -122,6 +126,7 @@ class ScoreResult:
             headers[DIGEST_HEADER],
             records["distance"].copy(),
             records["vector_id"].copy(),
+            headers.get(EPOCH_HEADER),
         )
 
     def finalize(self, top_count: int | None, threshold: float | None = None) -> ScoreResult:
@@ -133,4 +138,4 @@ class ScoreResult:
             distances[distances <= np.float64(threshold)] = np.nan
         if top_count is not None or threshold is not None:
             vector_ids = np.where(np.isnan(distances), -1, vector_ids)
-        return ScoreResult(self.version, self.digest, distances, vector_ids)
+        return ScoreResult(self.version, self.digest, distances, vector_ids, self.epoch)

@@ -59,6 +59,7 @@ _ERROR_TYPES = {
     for error_type in (
         errors.InvalidInputError,
         errors.AuthenticationError,
+        errors.NotFoundError,
         errors.ConflictError,
         errors.OverloadedError,
         IncompleteUploadError,
@@ -201,9 +202,6 @@ def create_error(response: ErrorResponse) -> errors.RefbankError:
     if (review := response.review) is not None:
         error_type = _REVIEW_ERROR_TYPES[review.state]
         return error_type(response.message, review.contribution_id, review.reason)
-    if response.code == errors.NotFoundError.code:
-        version = response.max_deleted_version
-        return errors.NotFoundError(response.message, max_deleted_version=version)
     return _ERROR_TYPES.get(response.code, errors.UnavailableError)(response.message)
 
 

@@ -12,6 +12,7 @@ from refbank.protocol.identity import (
     classify_cluster,
     describe_foreign_cluster,
     format_cluster,
+    is_earlier_sibling,
 )
 from refbank.station.disk_worker import DiskWorker
 from refbank.station.floor import VersionFloor
@@ -35,6 +36,8 @@ class ClusterBinding:
         self._path, self._bank, self._floor = directory / "cluster", bank, floor
         self._writer = DiskWorker("store the cluster's identity")
         self.identity = read_state_file(self._path, ClusterIdentity) or fallback
+        self._former_path = directory / "former-clusters"
+        self._former_ids = read_state_file(self._former_path, list[str]) or []
         self.is_refused = False  # the last check found a foreign cluster
         self._replacement: str | None = None  # describes the cluster that has replaced this one
 
@@ -43,8 +46,20 @@ class ClusterBinding:
 
     def store_identity(self, identity: ClusterIdentity) -> None:
         logger.info("the station belongs to cluster_id=%s", identity.cluster_id)
+        if self.identity is not None and self.identity.cluster_id != identity.cluster_id:
+            self._former_ids = [*self._former_ids, self.identity.cluster_id]
+            write_state_file(self._former_path, self._former_ids)
         write_state_file(self._path, identity)
         self.identity, self._replacement = identity, None
+
+    def may_be_later(self, observed: ClusterIdentity | None) -> bool:
+        """Return whether only the clocks say that `observed` precedes the station's cluster."""
+        return (
+            self.identity is not None
+            and observed is not None
+            and observed.cluster_id not in self._former_ids
+            and is_earlier_sibling(self.identity, observed)
+        )
 
     def record_replacement(self, description: str | None) -> None:
         """Until None, an answer from the station's cluster is no proof that it is still in use:

@@ -30,7 +30,7 @@ from refbank.station.contributions.approvals import Approvals
 from refbank.station.contributions.dimensions import adopt_dimension
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
-from refbank.station.deletion_record import DeletionRecord
+from refbank.station.deletion_record import read_deletion
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.floor_deposits import FloorDeposits
@@ -83,8 +83,7 @@ class Components:
             self._floor = VersionFloor(directory / "floor")
             stack.callback(self._floor.close)
             cluster_scorer = ClusterScorer(client, part_type, self._floor)
-            deletion = DeletionRecord(directory, client)
-            type_binding = PartTypeBinding(self.database, client, deletion)
+            type_binding = PartTypeBinding(self.database, client, read_deletion(directory))
             stack.callback(type_binding.close)
             self.bank = PartTypeClient(
                 client,
@@ -97,9 +96,7 @@ class Components:
             self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
             stack.callback(self.binding.close)
             stack.callback(self._discard_foreign_floor, cluster_scorer)
-            self._heads = HeadTracker(
-                directory, client, part_type, station_id, self.binding, deletion
-            )
+            self._heads = HeadTracker(directory, client, part_type, station_id, self.binding)
             self.removals = RemovalTracker(directory, self.bank, self.binding)
             stack.callback(self.removals.close)
             self.paths = self._open_paths(cluster_scorer)
@@ -259,7 +256,7 @@ class Components:
             return
         except NotFoundError:
             with contextlib.suppress(RefbankError):
-                self._heads.check_history(OPEN_TIMEOUT_SECONDS)  # which records a deletion
+                self._heads.check_history(OPEN_TIMEOUT_SECONDS)  # which reports a lost part type
             raise
         except UnavailableError as error:
             logger.info("the station opens without the cluster's head: %s", error)

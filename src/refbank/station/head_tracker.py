@@ -19,9 +19,10 @@ from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.scores import ScoreResult
 from refbank.replication.removal_log import REMOVALS_DIRECTORY_NAME, RemovalLog
 from refbank.station.cluster_binding import ClusterBinding
-from refbank.station.deletion_record import DeletionRecord
+from refbank.station.epoch_checks import Epoch, EpochChecks, get_head_epoch, identify_epoch
 from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
@@ -34,8 +35,6 @@ _REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessar
 _CHECK_INTERVAL_SECONDS = 60.0
 _TIMEOUT_SECONDS = 2.0
 _MAX_HEAD_COUNT = 16  # unchecked ones, while only a plant's node is reachable
-# A recovery's first version is the Unix time in milliseconds. Others count up by one.
-_MIN_RECOVERY_VERSION_GAP = 100_000
 
 logger = logging.getLogger(__name__)
 
@@ -79,10 +78,9 @@ class HeadTracker:
         part_type: str,
         station_id: str,
         binding: ClusterBinding,
-        deletion: DeletionRecord,
     ) -> None:
         self._client, self._part_type = client, part_type
-        self._binding, self.deletion = binding, deletion
+        self._binding = binding
         self.retractions = RetractionLog(directory, client, part_type, station_id)
         self._removals = RemovalLog(directory / REMOVALS_DIRECTORY_NAME)
         self._can_check_removals = True
@@ -96,7 +94,7 @@ class HeadTracker:
         self._released_version = read_statement(self._heads[0]).version if self._heads else 0
         self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
         self._removal_version = 0.0  # the first with the removals that a restore had lost
-        self._checked_version = 0  # The heads were checked after any recovery that precedes it.
+        self._epochs = EpochChecks(list(map(read_statement, self._heads)))
         self._needs_check = self._is_requested = True
         self._is_head_served = False  # The last request got the newest stored head, or a later one.
         self._checked_at, self._is_stopping = time.monotonic(), False
@@ -113,6 +111,7 @@ class HeadTracker:
 
     def observe_head(self, head: SignedHead) -> None:
         """Take a head from the replica's source. Never waits for the network or the disk."""
+        self._observe_epoch(get_head_epoch(read_statement(head)))
         with self._changed:
             self._replica_head = (time.monotonic(), head)
             if self._heads and is_behind(head, self._heads[-1]) and self._lost is None:
@@ -150,28 +149,38 @@ class HeadTracker:
             return True
         heads = self._heads
         if any(lacks_removal(heads[-1], head) for head in heads[:-1]):
-            return True  # A recovery preceded the last head, and the check is still to come.
-        cluster_id, own = get_cluster_id(self._binding.identity), self.retractions
-        is_unchecked = bool(own.digests or own.withdrawals or self._removals.has_pages) and any(
-            get_cluster_id(read_statement(head).cluster) not in (None, cluster_id)
-            for head in self._heads
-        )
-        return is_unchecked or (self._removals.needs_check and self._can_check_removals)
+            return True  # A rollback preceded the last head, and the check is still to come.
+        return self._removals.needs_check and self._can_check_removals
 
     def _request_update(self) -> None:
         with self._changed:
             self._is_requested = True
             self._changed.notify_all()
 
-    def _awaits_recovery_check(self, version: int) -> bool:
-        """Return whether `version` follows a recovery that may have lost a stored removal."""
-        cluster_id = get_cluster_id(self._binding.identity)
-        return any(
-            head.retracted_version
-            and version - max(head.version, self._checked_version) >= _MIN_RECOVERY_VERSION_GAP
-            and get_cluster_id(head.cluster) == cluster_id
-            for head in map(read_statement, self._heads)
+    def _observe_epoch(self, epoch: Epoch) -> None:
+        if not self._epochs.is_known(epoch):
+            with self._changed:
+                self._epochs.observe_epoch(epoch)
+                self._is_requested = True
+                self._changed.notify_all()
+
+    def _awaits_epoch_check(self) -> bool:
+        """Return whether a restore or a recovery may have lost a removal that the station knows."""
+        own = self.retractions
+        return bool(self._epochs.unchecked) and (
+            bool(own.digests or own.withdrawals or self._removals.has_pages)
+            or any(read_statement(head).retracted_version for head in self._heads)
         )
+
+    def _wait_for_epoch_checks(self, timeout_seconds: float) -> bool:
+        """Wait only for a check that has just begun, so that an upgrade costs no verdict."""
+        if not self._awaits_epoch_check():
+            return True
+        with self._changed:
+            observed_at = min(self._epochs.unchecked.values(), default=0.0)
+            seconds = min(timeout_seconds, observed_at + _TIMEOUT_SECONDS - time.monotonic())
+            self._changed.wait_for(lambda: not self._awaits_epoch_check(), seconds)
+        return not self._awaits_epoch_check()
 
     def _may_have_lost_removal(self, version: int, timeout_seconds: float) -> bool:
         """An idle station's floor is below its stored head, so a recovery can go unnoticed.
@@ -195,14 +204,16 @@ class HeadTracker:
         return True
 
     def describe_divergence(
-        self, version: int, digest: str, is_local: bool, timeout_seconds: float
+        self, result: ScoreResult, is_local: bool, timeout_seconds: float
     ) -> str | None:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
-        if awaits_check := self._awaits_recovery_check(version):
-            self._request_update()
+        version, digest = result.version, result.digest
+        if not is_local:  # A replica's epoch comes with its head.
+            cluster_id = get_cluster_id(self._binding.identity)
+            self._observe_epoch(identify_epoch(cluster_id, result.epoch, version))
         if (
-            awaits_check
+            not self._wait_for_epoch_checks(timeout_seconds / 2)
             or (not is_local and self._may_have_lost_removal(version, timeout_seconds))
             or self._awaits_removals()
             or version < max(self._removal_version, self._removals.removal_version)
@@ -218,7 +229,8 @@ class HeadTracker:
     def _run_loop(self) -> None:
         has_failed = False
         while True:
-            seconds = _REMOVAL_POLL_SECONDS if self._awaits_removals() else _POLL_SECONDS
+            is_blocked = self._awaits_epoch_check() or self._awaits_removals()
+            seconds = _REMOVAL_POLL_SECONDS if is_blocked else _POLL_SECONDS
             with self._changed:
                 self._changed.wait_for(
                     lambda: self._is_requested or self._is_stopping,
@@ -235,7 +247,7 @@ class HeadTracker:
                 has_failed = True
 
     def _fetch_head(self, min_version: int, timeout_seconds: float) -> SignedHead | None:
-        """Return None if the part type is lost, or the node is of release 0.3.0."""
+        """Return None if the part type is lost."""
         if (item := self._replica_head) is not None:
             statement = read_statement(item[1])
             is_own = get_cluster_id(statement.cluster) == get_cluster_id(self._binding.identity)
@@ -259,14 +271,12 @@ class HeadTracker:
             version, previous_digest = self._adopted
             try:
                 self._record_head(version, previous_digest, timeout_seconds)
-                if self.deletion.needs_check:
-                    with contextlib.suppress(NotFoundError):  # Verdicts and syncs report it.
-                        self.deletion.check_part_type(timeout_seconds)
-                try:
+                epochs = self._epochs.unchecked
+                self._needs_check |= bool(epochs)
+                with contextlib.suppress(NotFoundError):  # The part type is deleted.
                     self._check_heads(timeout_seconds)
-                except NotFoundError:  # The part type is deleted, or the node is of release 0.3.0.
-                    self._record_deletion()
-                self._checked_version = version
+                with self._changed:
+                    self._epochs.record_check(epochs)
                 self._present_removals(timeout_seconds)
             except Exception:
                 self._needs_check = True  # Snapshots are restored during an outage.
@@ -275,11 +285,6 @@ class HeadTracker:
                 self._release_version(version)
                 self._removals.flush_state()
             self._download_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
-
-    def _record_deletion(self) -> None:
-        for head in map(read_statement, self._heads[-1:]):
-            if get_cluster_id(head.cluster) == get_cluster_id(self._binding.identity):
-                self.deletion.record_deletion(head)
 
     def _present_removals(self, timeout_seconds: float) -> None:
         try:
@@ -290,7 +295,7 @@ class HeadTracker:
                     )
                 )
                 self._can_check_removals = True
-        except NotFoundError:  # The part type is lost, or the node is of release 0.4.0.
+        except NotFoundError:  # The part type is lost.
             self._can_check_removals = False
 
     def _download_removals(self, timeout_seconds: float) -> None:
@@ -309,6 +314,15 @@ class HeadTracker:
         except (RefbankError, OSError) as error:
             logger.info("the signed removals are not stored: %r", error)
 
+    def _check_cluster(self, timeout_seconds: float) -> None:
+        """Clocks order two restores of one backup. A presented head corrects a wrong order."""
+        if self._binding.may_be_later(self._client.get_cluster_identity()):
+            for head in self._heads[-1:]:
+                self._client.check_signed_head(
+                    self._part_type, head, timeout_seconds=timeout_seconds
+                )
+        self._binding.check_cluster(timeout_seconds)
+
     def _record_head(
         self, version: int, previous_digest: str | None, timeout_seconds: float
     ) -> None:
@@ -321,10 +335,11 @@ class HeadTracker:
             head and not (is_behind(head, self._heads[-1]) or lacks_removal(head, self._heads[-1]))
         )
         if self._client.get_cluster_identity() != self._binding.identity:
-            self._binding.check_cluster(timeout_seconds)
-        if not self._is_head_served or self._awaits_recovery_check(version):
+            self._check_cluster(timeout_seconds)
+        if (statement := read_statement(head) if head else None) is not None:
+            self._observe_epoch(get_head_epoch(statement))
+        if not self._is_head_served or self._epochs.unchecked:
             self._needs_check = True
-        statement = read_statement(head) if head else None
         if statement is None or statement.version != version:
             previous_digest = None
         try:

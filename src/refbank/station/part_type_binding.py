@@ -9,7 +9,7 @@ from refbank.errors import NotFoundError
 from refbank.protocol.messages import PartType
 from refbank.protocol.part_type_ids import is_lost_id
 from refbank.station.database import Database
-from refbank.station.deletion_record import DeletionRecord
+from refbank.station.deletion_record import Deletion, check_deletion
 from refbank.station.disk_worker import DiskWorker
 
 
@@ -19,7 +19,7 @@ class PartTypeBinding:
     `part_type_id` is None until the directory is bound, which is before its first upload.
     """
 
-    def __init__(self, database: Database, client: Client, deletion: DeletionRecord) -> None:
+    def __init__(self, database: Database, client: Client, deletion: Deletion | None) -> None:
         self._database, self._client, self._deletion = database, client, deletion
         properties = database.read_properties()
         self._name = properties.part_type
@@ -74,5 +74,6 @@ class PartTypeBinding:
         part_type = self._client.get_part_type(
             self._name, part_type_id=self.part_type_id, timeout_seconds=timeout_seconds
         )
-        self._deletion.check_part_type(timeout_seconds)
+        if self._deletion is not None:
+            check_deletion(self._deletion, self._client, timeout_seconds)
         return part_type

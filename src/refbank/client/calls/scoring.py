@@ -158,8 +158,11 @@ class ScoringCalls(BaseCalls):
         """Return the highest (version, digest) that this client has scored on or waited for."""
         return self._get_scorer(part_type).floor
 
-    async def raise_floor(self, part_type: str, version: int, digest: str) -> None:
-        self._get_scorer(part_type).raise_floor(int(version), digest)
+    async def raise_floor(
+        self, part_type: str, version: int, digest: str, *, is_stored: bool = False
+    ) -> None:
+        """`is_stored` marks a floor from a disk, which no lower head then confirms."""
+        self._get_scorer(part_type).raise_floor(int(version), digest, is_stored=is_stored)
 
     async def discard_floor(self, part_type: str, version: int, digest: str) -> None:
         """Undo `raise_floor` with another cluster's `version` and `digest`. Other floors stay."""

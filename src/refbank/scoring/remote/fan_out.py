@@ -51,7 +51,9 @@ async def request_shard_scores(
             raise OverloadedError(reply.error.message, is_shedding=True)
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
-    result = ScoreResult(reply.version, reply.digest, distances, vector_ids.view("<i8"))
+    result = ScoreResult(
+        reply.version, reply.digest, distances, vector_ids.view("<i8"), reply.epoch
+    )
     return result, reply
 
 
@@ -155,6 +157,8 @@ class FanOut:
             without_removed_rows=query.without_removed_rows,
         )
 
+        epochs: list[str | None] = [None]
+
         async def score_rows(
             shards: Shards, rows: VectorIds, upper_bounds: Distances | None, top_count: int | None
         ) -> ScoreResult:
@@ -165,9 +169,12 @@ class FanOut:
             )
             if result.digest != manifest.digest:
                 raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
+            epochs.append(result.epoch)
             return result
 
         routing = await asyncio.to_thread(router.route_patches, patches)
         rounds = Rounds(list(groups), *routing, score_rows)
         await rounds.find_nearest(query)
-        return ScoreResult(manifest.version, manifest.digest, rounds.distances, rounds.vector_ids)
+        return ScoreResult(
+            manifest.version, manifest.digest, rounds.distances, rounds.vector_ids, epochs[-1]
+        )

@@ -79,9 +79,14 @@ class RemoteScorer:
         connection = self._connection
         return not has_failed and not all(map(connection.health.is_down, connection.endpoints))
 
-    def raise_floor(self, version: int, digest: str) -> None:
+    def raise_floor(self, version: int, digest: str, *, is_stored: bool = False) -> None:
+        """With `is_stored`, `version` may be older than any confirmation of a lower head."""
         if self.floor is None or version > self.floor[0]:
             self.floor, self._floor_raised_at = (version, digest), read_uptime_seconds()
+        if is_stored and self.floor[0] == version:
+            self._floor_raised_at = -float("inf")
+            if self.confirmation is not None and self.confirmation[0] < version:
+                self.confirmation = None
 
     def discard_floor(self, version: int, digest: str) -> None:
         if self.floor == (version, digest):
@@ -349,6 +354,6 @@ class RemoteScorer:
         self.raise_floor(version, digest)
         distances = np.concatenate([result.distances for result in results])
         vector_ids = np.concatenate([result.vector_ids for result in results])
-        return ScoreResult(version, digest, distances, vector_ids).finalize(
+        return ScoreResult(version, digest, distances, vector_ids, results[0].epoch).finalize(
             query.top_count, query.reported_threshold
         )

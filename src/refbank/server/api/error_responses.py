@@ -8,7 +8,6 @@ from aiohttp import web
 
 from refbank.errors import (
     AuthenticationError,
-    NotFoundError,
     OverloadedError,
     RefbankError,
     UnavailableError,
@@ -19,8 +18,7 @@ from refbank.server.api.requests import create_json_response
 
 
 def create_error_response(error: RefbankError) -> web.Response:
-    version = error.max_deleted_version if isinstance(error, NotFoundError) else None
-    message = ErrorResponse(code=error.code, message=str(error), max_deleted_version=version)
+    message = ErrorResponse(code=error.code, message=str(error))
     response = create_json_response(message, error.http_status)
     if isinstance(error, AuthenticationError):
         response.headers["WWW-Authenticate"] = 'Basic realm="refbank: the token is the password"'

@@ -207,6 +207,7 @@ class _Session(FrameConnection):
         reply = ShardReply(
             version=outcome.version,
             digest=outcome.digest,
+            epoch=outcome.epoch,
             utilization=self.workers.get_utilization(is_ordinary=True),
             seconds=seconds,
         )

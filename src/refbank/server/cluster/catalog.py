@@ -102,7 +102,7 @@ def decode_epoch(records: Mapping[str, Record]) -> int:
 
 def decode_epoch_lineage(records: Mapping[str, Record]) -> list[str]:
     """Return the last values of `HeadStatement.epoch`, of which the current one is last."""
-    record, number = records.get(keys.EPOCH_NONCE), str(decode_epoch(records))
+    record, number = records.get(keys.EPOCH_LINEAGE), str(decode_epoch(records))
     lineage = record.value.decode().split() if record else []
     if not lineage or lineage[-1].partition("-")[0] != number:
         lineage.append(number)  # The first epoch, or that of a recovery by release 0.5.0.

@@ -44,8 +44,7 @@ def create_deletion_error(tombstone: Tombstone) -> NotFoundError:
     date = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(tombstone.deleted_at))
     return NotFoundError(
         f"part_type={tombstone.name!r} does not exist: {tombstone.deleted_by} deleted "
-        f"part_type_id={tombstone.part_type_id!r} at {date}",
-        max_deleted_version=tombstone.last_version,
+        f"part_type_id={tombstone.part_type_id!r} at {date}"
     )
 
 

@@ -8,7 +8,7 @@ TOMBSTONES, after which nodes exchange the whole catalog.
 CATALOG = "catalog/"
 CATALOG_CHANGED = "catalog-changed"
 EPOCH = "catalog/epoch"  # raised by disaster recovery, after which revisions may be lower
-EPOCH_NONCE = "catalog/epoch-nonce"  # random, since two recoveries may choose the same EPOCH
+EPOCH_LINEAGE = "catalog/epoch-lineage"  # random names of the last epochs; see catalog.py
 CLUSTER_ID = "catalog/cluster-id"  # never changes; every write is conditional on its value
 IDENTITY = "catalog/identity"  # the same ID, with the ancestors that a restore adds
 MEMBERS = "catalog/members"

@@ -70,7 +70,7 @@ async def read_removed_rows(
         [
             keys.IDENTITY,
             keys.EPOCH,
-            keys.EPOCH_NONCE,
+            keys.EPOCH_LINEAGE,
             keys.HEADS + name,
             marker_key,
             keys.format_retraction_key(name, ""),

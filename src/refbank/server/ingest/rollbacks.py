@@ -20,7 +20,13 @@ from refbank.banks.version_numbers import MAX_CLAIMED_VERSION, compute_version_a
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.heads import HeadCheck, HeadStatement, SignedHead, read_statement, verify_head
-from refbank.protocol.identity import ClusterIdentity, get_cluster_id, shares_history
+from refbank.protocol.identity import (
+    ClusterIdentity,
+    encode_identity,
+    get_cluster_id,
+    is_earlier_sibling,
+    shares_history,
+)
 from refbank.protocol.messages import Problem
 from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.archive.archive import Archive
@@ -32,6 +38,7 @@ from refbank.server.cluster.catalog import (
     decode_epoch_lineage,
     decode_first_version,
     decode_head,
+    decode_identity,
     decode_part_type,
 )
 from refbank.server.cluster.coordinator import Coordinator
@@ -136,7 +143,24 @@ class Rollbacks:
             head is None or head.version <= statement.version
         ):
             await self._continue_above(statement, reported_by)
+        if statement.cluster is not None:
+            await self._follow_sibling(statement.cluster)
         return HeadCheck(outcome="obsolete")
+
+    async def _follow_sibling(self, other: ClusterIdentity) -> None:
+        """Date this cluster's restore after that of `other`, whose station has moved here."""
+        identity = self._coordinator.catalog.identity
+        while identity is not None and is_earlier_sibling(other, identity):
+            if other.started_at_ms > MAX_CLAIMED_VERSION:  # Both are Unix milliseconds.
+                return
+            snapshot = await self._coordinator.transact(reads=[keys.IDENTITY])
+            identity = decode_identity(snapshot.records)
+            if identity is not None and is_earlier_sibling(other, identity):
+                later = msgspec.structs.replace(identity, restored_at_ms=other.started_at_ms + 1)
+                await self._coordinator.write_catalog(
+                    {keys.IDENTITY: snapshot.get_revision(keys.IDENTITY)},
+                    {keys.IDENTITY: encode_identity(later).encode()},
+                )
 
     async def _continue_above(self, statement: HeadStatement, reported_by: str) -> None:
         name, version = statement.part_type.name, statement.version
@@ -185,7 +209,7 @@ class Rollbacks:
         key = keys.ROLLBACKS + name
         while True:
             snapshot = await coordinator.transact(
-                reads=[keys.HEADS + name, keys.FIRST_VERSION, keys.EPOCH, keys.EPOCH_NONCE, key]
+                reads=[keys.HEADS + name, keys.FIRST_VERSION, keys.EPOCH, keys.EPOCH_LINEAGE, key]
             )
             head = decode_head(snapshot.records, name)
             if _has_version(await self._open_archive(name, head), head, statement):

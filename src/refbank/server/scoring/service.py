@@ -205,7 +205,8 @@ class ScoringService:
             self.statistics.record_request(
                 name, caller, part_count, job.used_seconds, latency_seconds
             )
-            deliver_result(job, ScoreResult(manifest.version, manifest.digest, *outcome))
+            epoch = self._coordinator.catalog.epoch
+            deliver_result(job, ScoreResult(manifest.version, manifest.digest, *outcome, epoch))
 
         return SearchJob(
             account_key=(caller.credential_id, options.priority),

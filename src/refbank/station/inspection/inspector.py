@@ -167,7 +167,6 @@ class Inspector:
                 if age_seconds is None or age_seconds > max_seconds:
                     wait_seconds = (options.timeout_seconds or 0.0) / 2
                     bank.client.wait_for_confirmation(bank.part_type, wait_seconds)
-        self.heads.deletion.refuse_replacement()
         verdict = Verdict(
             outcome="not_inspected",
             reason="the station has no calibration; call calibrate_threshold",
@@ -190,7 +189,7 @@ class Inspector:
             )
         if verdict.outcome == "pass" and (
             divergence := self.heads.describe_divergence(
-                result.version, result.digest, path == "local", options.timeout_seconds or 0.0
+                result, path == "local", options.timeout_seconds or 0.0
             )
         ):
             verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)

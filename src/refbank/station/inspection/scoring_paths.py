@@ -56,7 +56,8 @@ class ClusterScorer:
 
     def raise_client_floor(self) -> None:
         if (value := self._floor.value) is not None and value[0] > self._client_floor_version:
-            self._client.raise_floor(self._part_type, *value)
+            is_stored = self._client_floor_version == 0
+            self._client.raise_floor(self._part_type, *value, is_stored=is_stored)
             self._client_floor_version = value[0]
 
     def score_patches(

@@ -35,11 +35,13 @@ class _InterruptedClient(RecordingClient):
 
     interruption: Callable[[], None] | None = None
 
-    def raise_floor(self, part_type: str, version: int, digest: str) -> None:
+    def raise_floor(
+        self, part_type: str, version: int, digest: str, *, is_stored: bool = False
+    ) -> None:
         interruption, self.interruption = self.interruption, None
         if interruption is not None:
             interruption()
-        super().raise_floor(part_type, version, digest)
+        super().raise_floor(part_type, version, digest, is_stored=is_stored)
 
 
 def _sync_until_sent(client: RecordingClient, station: Station) -> list[Receipt]:

@@ -45,6 +45,7 @@ from refbank.replication.reconstruction import Reconstructor
 from refbank.replication.source import HeadNotice
 from refbank.storage.blobs import BlobStore
 from refbank.system.clock import read_uptime_seconds
+from refbank.timers import scale_timer
 
 _CONCURRENT_TRANSFER_COUNT = 4
 _RESPONSE_SECONDS = 5.0  # beyond the requested wait
@@ -105,7 +106,7 @@ class ClusterVersionSource:
         self._penalty_ends[url] = max(self._penalty_ends.get(url, 0.0), time.monotonic() + seconds)
 
     def _record_failure(self, url: str, error: RefbankError) -> None:
-        self._penalize_node(url, _FAILURE_PENALTY_SECONDS)
+        self._penalize_node(url, scale_timer(_FAILURE_PENALTY_SECONDS))
         if isinstance(error, NodeUnreachableError):
             self._unreachable_urls.add(url)
 
@@ -119,7 +120,7 @@ class ClusterVersionSource:
             for url in self._unreachable_urls.intersection(self._list_urls()):
                 probe = self._connection.health.start_probe(url, "http")
                 probe.add_done_callback(functools.partial(self._record_probe, url))
-            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(scale_timer(_PROBE_INTERVAL_SECONDS))
 
     def _list_urls(self) -> list[str]:
         """Return the cluster's recommendations, then the endpoints; failed nodes come last."""

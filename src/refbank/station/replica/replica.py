@@ -53,6 +53,7 @@ from refbank.storage.blobs import BlobStore
 from refbank.system.conditions import InterruptibleCondition
 from refbank.system.files import create_directory
 from refbank.system.memory import release_free_memory
+from refbank.timers import scale_timer
 
 T = TypeVar("T")
 
@@ -315,7 +316,7 @@ class StationReplica:
         if is_blocked and not was_blocked:
             logger.warning("the station cannot update its replica: %s", error)
             self._listener.result().announce_version(self._status.version)
-        max_seconds = _BLOCKED_RETRY_SECONDS if is_blocked else _MAX_RETRY_SECONDS
+        max_seconds = _BLOCKED_RETRY_SECONDS if is_blocked else scale_timer(_MAX_RETRY_SECONDS)
         return min(max(2 * previous_seconds, 0.1), max_seconds)
 
     async def _load_stored_version(self, *, is_staged: bool) -> None:

@@ -155,6 +155,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),
         (_MOUNTED_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
         (_LINE_FAULTS, True),
+        ([replica_faults.retract_while_merges_wait], is_current),
         ([replica_faults.retract_while_line_is_cut_off], options.is_sandboxed),
         (_LINE_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
         ([process_faults.jump_clocks], process_faults.FAKETIME_LIBRARY is not None),

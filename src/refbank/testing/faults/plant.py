@@ -76,9 +76,9 @@ def run_plant(config: ClientConfig, directory: Path, history_directory: Path, se
         (reviews.review_healthy_uploads, 1.0),
         (reviews.send_faulty_upload, 3.0),
         (reviews.review_faulty_upload, 3.5),
+        (summaries.withdraw_rows, 5.0),
+        (stations.withdraw_batch, 4.0),
     ]
-    if not plant.mixed_releases_path.exists():
-        steps += [(summaries.withdraw_rows, 5.0), (stations.withdraw_batch, 4.0)]
     for index, (step, interval_seconds) in enumerate(steps):
         rng = np.random.default_rng([seed, zlib.crc32(plant.name.encode()), index])
         arguments = (step, interval_seconds, rng, history)

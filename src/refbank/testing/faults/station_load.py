@@ -30,8 +30,6 @@ class PlantDirectory:
         self.disk_directory = path / "disk"
         self.approved_path = path / "approved.f32"  # the patches that the station has confirmed
         self._clock_path = path / "clock-offset"
-        # While this file exists, a node may run the previous release, which withdraws no rows.
-        self.mixed_releases_path = path / "mixed-releases"
         self.disk_directory.mkdir(parents=True, exist_ok=True)
         self.approved_path.touch()
 

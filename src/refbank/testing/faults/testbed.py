@@ -174,8 +174,6 @@ class FaultTestbed:
 
     def _create_plant(self, name: str) -> Plant:
         directory = PlantDirectory(self.directory / "plants" / name)
-        if self._options.previous_release is not None:
-            directory.mixed_releases_path.touch()
         self._add_host(name)
         self.mount_disk(directory.disk_directory)
         return Plant(directory, self._get_command_prefix(name))

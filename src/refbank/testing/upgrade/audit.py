@@ -24,6 +24,7 @@ from refbank.testing.upgrade.load import (
     Removal,
     Upload,
     read_head_version,
+    sample_inspected_part,
     sample_part,
 )
 from refbank.vectors import Vectors
@@ -76,8 +77,8 @@ class UpgradeAudit:
     def _check_stations(self) -> Iterator[str]:
         versions = defaultdict(list)
         for item in self._inspections:
-            if item.refusal:
-                yield f"station_id={item.station_id} refused a part: {item.refusal}"
+            if item.outcome != ("pass", "fail")[item.part_index % 2]:
+                yield f"station_id={item.station_id} gave outcome={item.outcome}: {item.reason}"
             else:
                 versions[item.station_id].append(item.version or 0)
         for station_id, numbers in versions.items():
@@ -96,8 +97,8 @@ class UpgradeAudit:
         for removal, removed_keys in self._removed_keys.items():
             if version > removal.head_version and not keys.isdisjoint(removed_keys):
                 yield f"a later version has rows of {removal}"
-        if judged := [i for i in self._inspections if i.version == version and not i.refusal]:
-            patches = [sample_part(item.part_index)[:CHECKED_PATCH_COUNT] for item in judged]
+        if judged := [i for i in self._inspections if i.version == version and i.distances]:
+            patches = [sample_inspected_part(i.part_index)[:CHECKED_PATCH_COUNT] for i in judged]
             expected = compute_nearest_distances(np.concatenate(patches), rows)
             distances = np.concatenate([item.distances for item in judged])
             if not np.allclose(distances, expected, rtol=1e-6, atol=0):

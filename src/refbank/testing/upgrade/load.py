@@ -38,6 +38,8 @@ THREAD_COUNT = 2 * len(SCORING_MODES) + 1
 _PATCH_COUNT = 16
 _SEED_UPLOAD_ROW_COUNT = 50_000
 _CALIBRATION_PART_COUNT = 19
+_PERMANENT_PART_INDEX = 20  # The bank gets it first, and nobody removes it.
+_INSPECTED_PART_COUNT = 10
 _WITHDRAWN_ROW_INDICES = (1, 5)
 _REASON = "upgrade check"
 _MIXTURE = Mixture("clustered", 0)
@@ -59,7 +61,8 @@ class Inspection(msgspec.Struct, frozen=True, tag=True):
     part_index: int
     seconds: float
     version: int | None
-    refusal: str | None
+    outcome: str
+    reason: str | None
     distances: list[float]
 
 
@@ -112,8 +115,20 @@ def sample_part(part_index: int) -> Vectors:
     return _MIXTURE.sample_patches(_PATCH_COUNT, 0, 1000 + part_index)
 
 
+def sample_inspected_part(index: int) -> Vectors:
+    """Return a part whose outcome no removal changes, so that no station has a reason to refuse it.
+
+    An even `index` gives rows near those of the first upload, and an odd one a large defect.
+    """
+    if index % 2 == 0:
+        return sample_part(_PERMANENT_PART_INDEX) + np.float32(1e-3 * (index + 1))
+    part = sample_part(index)
+    part[-1] *= 10
+    return part
+
+
 def _draw_part_index() -> int:
-    return int(np.random.default_rng().integers(_CALIBRATION_PART_COUNT, 2**60))
+    return int(np.random.default_rng().integers(_PERMANENT_PART_INDEX + 1, 2**60))
 
 
 def _print_event(event: Event) -> None:
@@ -127,6 +142,7 @@ def read_head_version(client: Client) -> int:
 def create_bank(config_path: Path, row_count: int, capacity: int) -> None:
     with Client.from_config(config_path) as client:
         client.create_part_type(PART_TYPE, capacity=capacity, timeout_seconds=TIMEOUT_SECONDS)
+        Upload("permanent", 1, _PERMANENT_PART_INDEX).send_rows(client, skip_review=True)
         for sequence, start in enumerate(range(0, row_count, _SEED_UPLOAD_ROW_COUNT), 1):
             receipt = client.submit_contribution(
                 PART_TYPE,
@@ -144,8 +160,7 @@ def create_bank(config_path: Path, row_count: int, capacity: int) -> None:
 class StationLoad:
     def __init__(self, administrator: Client, station: Station) -> None:
         self._administrator, self._station = administrator, station
-        # The station never refuses one of its calibration parts as unlike them.
-        self._part_indices = itertools.cycle(range(_CALIBRATION_PART_COUNT))
+        self._part_indices = itertools.cycle(range(_INSPECTED_PART_COUNT))
         if station.get_state().calibration is None:
             station.calibrate_threshold(
                 map(sample_part, range(_CALIBRATION_PART_COUNT)),
@@ -159,7 +174,7 @@ class StationLoad:
     def inspect_part(self) -> None:
         part_index, started_at = next(self._part_indices), time.monotonic()
         verdict = self._station.inspect_part(
-            sample_part(part_index), timeout_seconds=TIMEOUT_SECONDS
+            sample_inspected_part(part_index), timeout_seconds=TIMEOUT_SECONDS
         )
         _print_event(
             Inspection(
@@ -167,7 +182,8 @@ class StationLoad:
                 part_index,
                 time.monotonic() - started_at,
                 verdict.version,
-                str(verdict.reason) if verdict.outcome == "not_inspected" else None,
+                verdict.outcome,
+                verdict.reason,
                 []
                 if verdict.distances is None
                 else verdict.distances[:CHECKED_PATCH_COUNT].tolist(),

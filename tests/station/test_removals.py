@@ -529,25 +529,6 @@ def test_interrupted_withdrawal_covers_a_held_upload_whose_reply_was_lost(line, 
     assert count_bank_rows(line, defective, good) == [0, PATCH_COUNT]
 
 
-def test_withdrawal_fails_while_older_nodes_cannot_cancel_an_upload(line, monkeypatch):
-    def refuse_call(*_, **__):
-        raise errors.NotFoundError("no endpoint matches")
-
-    for name in ("cancel_sequence", "list_station_reviews", "record_withdrawn_approval"):
-        monkeypatch.setattr(line.client, name, refuse_call, raising=False)
-    good, defective = create_part(0), create_part(1)
-    with line.open_station() as station:
-        station.add_approved_patches(good)
-        batch_id = station.add_approved_patches(defective)
-        deliver_upload = sync_with_timeout(line, station, monkeypatch)
-        with pytest.raises(errors.UnavailableError, match="upgrade every node"):
-            station.withdraw_batch(batch_id)
-        assert len(station.sync_contributions()) == 1  # The other rows use up its sequence.
-        deliver_upload()
-        assert line.sync_station(station) == station.withdraw_batch(batch_id) == []
-    assert count_bank_rows(line, defective, good) == [0, PATCH_COUNT]
-
-
 def test_batch_beyond_the_withdrawal_limit_is_refused_without_a_change(line, monkeypatch):
     monkeypatch.setattr(withdrawals, "MAX_WITHDRAWN_ROW_COUNT", PATCH_COUNT - 1, raising=False)
     with line.open_station() as station:

@@ -7,6 +7,7 @@ is therefore a set union, whatever its source and order.
 from __future__ import annotations
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Annotated
@@ -140,8 +141,9 @@ def validate_removal(removal: Removal) -> Removal:
     else:
         validate_name(removal.contribution_id, "contribution_id")
         is_valid = removal.station_id is None and is_withdrawal == bool(indices)
+        is_valid &= is_withdrawal or removal.approval is None
     is_ascending = all(a < b for a, b in itertools.pairwise(indices))
-    # The conversion changes a record with a misplaced approval, or with the author of a part.
+    # The conversion changes a record with the author of a part of a split removal.
     if not (
         is_valid and is_ascending and convert_to_removal(convert_to_stored(removal)) == removal
     ):
@@ -182,22 +184,6 @@ class UploadRows:
         return [self.contribution_id, station_target, *self.index_originals()]
 
 
-def _select_rows(
-    removal: Removal, upload: UploadRows, original: Original | None
-) -> Iterator[tuple[Iterable[int], Approval | None]]:
-    """Yield the indices of the rows of `upload` that a withdrawal selects, with their approval."""
-    if removal.contribution_id == upload.contribution_id:
-        yield removal.row_indices, removal.approval
-    elif original is not None:
-        withdrawn = set(removal.row_indices)
-        indices = (i for i, index in enumerate(original.row_indices) if index in withdrawn)
-        yield indices, removal.approval
-    elif removal.approval and upload.origins and removal.station_id == upload.station_id:
-        for item in upload.origins.approvals:
-            if item.approval.is_same_batch(removal.approval):
-                yield item.row_indices, item.approval
-
-
 def resolve_removals(removals: Iterable[Removal], upload: UploadRows) -> list[Removal]:
     """Return what `removals` remove of `upload`, as removals that name it and its own rows.
 
@@ -205,15 +191,29 @@ def resolve_removals(removals: Iterable[Removal], upload: UploadRows) -> list[Re
     approval batch. A rejection acts as a retraction. Each result keeps its author, reason and time.
     """
     originals, resolved = upload.index_originals(), list[Removal]()
+    batches = defaultdict(list)
+    for item in upload.origins.approvals if upload.origins else ():
+        batches[item.approval.identity].append(item)
+
+    def select_rows(removal: Removal) -> Iterator[tuple[Iterable[int], Approval | None]]:
+        if removal.contribution_id == upload.contribution_id:
+            yield removal.row_indices, removal.approval
+        elif original := originals.get(removal.target):
+            withdrawn = set(removal.row_indices)
+            indices = (i for i, index in enumerate(original.row_indices) if index in withdrawn)
+            yield indices, removal.approval
+        elif removal.station_id == upload.station_id and removal.approval:
+            for item in batches.get(removal.approval.identity or "", ()):
+                yield item.row_indices, item.approval
+
     for removal in removals:
-        original = originals.get(removal.target)
         if removal.kind != "withdrawal":
-            if original is not None or removal.contribution_id == upload.contribution_id:
+            if removal.target == upload.contribution_id or removal.target in originals:
                 resolved.append(
                     replace(removal, kind="retraction", contribution_id=upload.contribution_id)
                 )
             continue
-        for selected, approval in _select_rows(removal, upload, original):
+        for selected, approval in select_rows(removal):
             indices = sorted(index for index in set(selected) if index < upload.row_count)
             resolved += (
                 replace(

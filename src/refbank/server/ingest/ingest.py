@@ -108,6 +108,7 @@ class Ingest(Ledger):
         reservation = snapshot.records.get(
             keys.format_reservation_key(self._name, upload.station_id, upload.sequence)
         )
+        own_removals = (item for item in removals if item.target == upload.contribution_id)
         return KnownUploads(
             receipts=[item.receipt for item in published] + [item.receipt for item in unpublished],
             review=entry.review if entry else None,
@@ -115,7 +116,7 @@ class Ingest(Ledger):
             oldest_held_id=await self.held_writer.find_oldest_held_id(
                 snapshot.result, upload.station_id
             ),
-            rejection=next((item for item in removals if item.kind == "rejection"), None),
+            rejection=next((item for item in own_removals if item.kind == "rejection"), None),
         )
 
     async def _replicate_blob(self, snapshot: TransactionResult, blob: str) -> list[str]:
@@ -244,7 +245,7 @@ class Ingest(Ledger):
             check_not_retired(decode_part_type(snapshot.records, self._name) or archive.part_type)
             removals = await self._read_locally(snapshot.find_removals, upload.rows.list_targets())
             known = await self._find_known_uploads(snapshot, upload, removals)
-            if any(item.kind == "retraction" for item in removals):  # Its rows enter no version.
+            if any(item.kind != "withdrawal" for item in removals):  # Its rows enter no version.
                 known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screen = self._screens.get_screen(archive)

@@ -32,6 +32,8 @@ from refbank.storage.blobs import MissingBlobError
 # Of a part type's unpublished withdrawals. Every read of the tail has them all. Small requests get
 # twice the room, so that large ones cannot block them.
 MAX_PENDING_BYTES = 8 * 2**20
+# Of one station. The ledger keeps each for good, also if the batch was never uploaded.
+MAX_HOURLY_BATCH_COUNT = 1024
 
 
 def _create_batch_removal(station_id: str, approval: Approval, author: str, reason: str) -> Removal:
@@ -195,6 +197,17 @@ class Withdrawals(RemovalSet):
 
     async def withdraw_batch(self, station_id: str, approval: Approval, author: str) -> None:
         """Without an identity, `approval` could name a batch of another disk, so it is ignored."""
-        if approval.identity is not None:
-            reason = "its batch was withdrawn at the station"
-            await self.add_removals([_create_batch_removal(station_id, approval, author, reason)])
+        if approval.identity is None:
+            return
+        removal = _create_batch_removal(station_id, approval, author, "withdrawn at the station")
+        snapshot = await self.read_ledger([keys.format_removal_prefix(self._name)])
+        known = await self._read_locally(snapshot.find_removals, [removal.target])
+        if (
+            sum(abs(r.created_at - removal.created_at) < 3600 for r in known)
+            >= MAX_HOURLY_BATCH_COUNT
+        ):
+            raise OverloadedError(
+                f"station_id={station_id!r} has withdrawn {MAX_HOURLY_BATCH_COUNT} batches within "
+                "an hour, which is the limit; retry later"
+            )
+        await self.add_removals([removal])

@@ -72,7 +72,7 @@ class KnownUploads:
     review: HeldContribution | None = None  # held or rejected, with its contribution ID
     reserving_id: str | None = None  # the held or rejected upload that reserves its sequence
     oldest_held_id: str | None = None  # of the station's uploads that await a review
-    rejection: Removal | None = None  # of it or of its original, whose review may be lost
+    rejection: Removal | None = None  # A restore keeps it, but not `review`.
 
 
 @dataclass(frozen=True)

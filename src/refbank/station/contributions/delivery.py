@@ -104,11 +104,11 @@ class Delivery:
     def reconcile_ledger(self, reader: LedgerReader, head: Manifest | None) -> None:
         """Learn which entries are acknowledged, retracted or reviewed, and which are lost."""
         self.read_ledger(reader, head, starts_sync=True)
-        for entry in self._outbox.list_entries():
-            for digest in (
-                entry.superset_digests if entry.was_acknowledged or entry.was_held else ()
-            ):
-                self._adopt_lost_withdrawals(digest)
+        # A partial resend by release 0.5.0 names no original, so it inherits no withdrawal.
+        resends = (e for e in self._outbox.list_entries() if e.was_acknowledged or e.was_held)
+        for digest in {digest for entry in resends for digest in entry.superset_digests}:
+            if withdrawals := self._read_reviews(digest).lost_withdrawals:
+                self.withdrawals.adopt_withdrawals({digest: withdrawals})
         self._apply_removals()
         for listed_entry in self._outbox.list_entries():
             if listed_entry.digest not in self.ledger:
@@ -118,16 +118,10 @@ class Delivery:
                 elif entry.receipt is not None and not entry.is_retracted:
                     self._prepare_resend(entry)
 
-    def _adopt_lost_withdrawals(self, digest: str) -> None:
-        """The cluster applies them only to a resend with all rows of the lost upload."""
-        if withdrawals := self._read_reviews(digest).lost_withdrawals:
-            self.withdrawals.adopt_withdrawals({digest: withdrawals})
-
     def _apply_removals(self) -> None:
         """Removals from the ledger come first, since they do not depend on scoring."""
         self._retractions.repeat_lost_retractions()
         self.withdrawals.adopt_withdrawals()
-        self.settle_withdrawn_uploads(set(list_withdrawn_batches(self._database)))
         if self.withdrawals.complete_withdrawals():
             self._refresh_ledger()
             self.withdrawals.adopt_withdrawals()
@@ -201,43 +195,20 @@ class Delivery:
         self._is_review_quota_full |= is_over_quota
         self._outbox.write_entry(entry)
 
-    def _cancel_sequence(self, sequence: int) -> None:
-        bank = self._bank
-        bank.client.cancel_sequence(
-            bank.part_type, self._station_id, sequence, timeout_seconds=bank.timeout_seconds
-        )
-
     def _settle_entry(self, entry: OutboxEntry) -> bool:
         """Return whether the cluster has `entry`. If not, no delayed request can add it later."""
         if entry.is_cancelled:
             return False
         if all(r.receipt.sequence != entry.sequence for r in self.ledger.records.values()):
-            self._cancel_sequence(entry.sequence)
+            bank, sequence = self._bank, entry.sequence
+            bank.client.cancel_sequence(
+                bank.part_type, self._station_id, sequence, timeout_seconds=bank.timeout_seconds
+            )
         if self._poll_entry(entry):
             return True
         entry.is_cancelled = True
         self._outbox.write_entry(entry)
         return False
-
-    def _cancel_untracked_upload(self) -> None:
-        """A later state of this disk may have left one upload in flight, with the next sequence."""
-        if not self._database.run_query("SELECT 1 FROM withdrawals WHERE needs_cancellation"):
-            return
-        first_sequence = self.ledger.min_sequence
-        self._cancel_sequence(first_sequence)
-        self._cancel_sequence(self._outbox.allocate_sequence(first_sequence))
-        self._database.run_query("UPDATE withdrawals SET needs_cancellation = FALSE")
-        self._refresh_ledger()
-
-    def settle_withdrawn_uploads(self, batch_ids: set[int]) -> None:
-        """Afterwards `ledger` has each upload with rows of `batch_ids` that will ever be stored."""
-        self._cancel_untracked_upload()
-        for listed_entry in self._outbox.list_entries() if batch_ids else ():
-            if listed_entry.digest in self.ledger or batch_ids.isdisjoint(listed_entry.batch_ids):
-                continue
-            entry = self._outbox.read_entry(listed_entry.entry_id)
-            if not entry.is_removed():
-                self._settle_entry(entry)
 
     def list_removed_digests(self) -> dict[str, int]:
         """Return the digests of the uploads that have lost rows, or would if they arrived.
@@ -326,13 +297,10 @@ class Delivery:
         trigger_failpoint("station-after-receipt-write")
 
     def _send_remaining_rows(self, entry: OutboxEntry) -> None:
-        """They get another contribution ID, which no retraction of `entry` would match."""
+        """They get another contribution ID, and name `entry` as their original."""
         if self._has_unmatched_retraction(entry):
             self._retractions.quarantine_entries([entry])
         elif not self._settle_entry(entry):
-            if entry.was_acknowledged or entry.was_held:
-                self._adopt_lost_withdrawals(entry.digest)
-                entry = self._outbox.read_entry(entry.entry_id)
             replacement = self._outbox.replace_entry(
                 entry,
                 read_row_origins(self._reference_set, self._outbox, entry),

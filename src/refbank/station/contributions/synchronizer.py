@@ -150,7 +150,7 @@ class Synchronizer:
             delivery = self._create_delivery(bank, self._clock())
             may_be_uploaded = is_old or bool(delivery.withdrawals.list_entries(batch_id))
             delivery.withdrawals.check_row_count(batch_id)
-            delivery.withdrawals.record_batch(batch_id, reason, needs_cancellation=is_old)
+            delivery.withdrawals.record_batch(batch_id, reason)
         except UnavailableError as error:
             raise NotRecordedError(
                 f"the withdrawal of batch_id={batch_id} is not recorded, and no sync completes it; "
@@ -181,7 +181,6 @@ class Synchronizer:
         except NotFoundError:  # It is deleted with all its rows, or does not exist yet.
             return []
         delivery.read_ledger(self._ledger, bank.read_head(), starts_sync=False)
-        delivery.settle_withdrawn_uploads({batch_id})
         return delivery.withdrawals.withdraw_batch(batch_id)
 
     def _filter_offline(

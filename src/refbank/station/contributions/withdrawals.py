@@ -33,7 +33,7 @@ from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.retraction_log import RetractionLog, repeat_withdrawal, send_withdrawal
 
-_ANNOUNCED_BATCH_COUNT = 256  # The cluster keeps four times as many for each station ID.
+_ANNOUNCED_BATCH_COUNT = 256  # The cluster lists four times as many for each station ID.
 
 _Uploads = dict[str, OutboxEntry | None]  # by digest; None for a foreign one
 
@@ -100,15 +100,14 @@ class BatchWithdrawals:
                 f"{MAX_WITHDRAWN_ROW_COUNT}; retract or reject {contribution_ids} instead"
             )
 
-    def record_batch(self, batch_id: int, reason: str, *, needs_cancellation: bool = False) -> None:
+    def record_batch(self, batch_id: int, reason: str) -> None:
         """Durably keep the batch out of all uploads."""
         with self._database.open_transaction():
             self._database.run_query(
-                "INSERT OR IGNORE INTO withdrawals VALUES (?, ?, FALSE, ?, ?)",
+                "INSERT OR IGNORE INTO withdrawals VALUES (?, ?, FALSE, ?, FALSE)",
                 batch_id,
                 reason,
                 self._reference_set.read_last_batch_id(),
-                needs_cancellation,
             )
             self._reference_set.quarantine_batches([batch_id])
         trigger_failpoint("station-after-withdrawal-write")
@@ -172,7 +171,7 @@ class BatchWithdrawals:
             self._outbox.write_entry(entry)
 
     def withdraw_batch(self, batch_id: int) -> list[str]:
-        """Withdraw a recorded batch from its settled uploads. Return the affected contributions."""
+        """Withdraw a recorded batch from its uploads. Return the affected contributions."""
         uploads = self._find_uploads([batch_id])[batch_id]
         result = self._send_withdrawal(batch_id, uploads)
         self.announce_batch(batch_id)
@@ -190,7 +189,7 @@ class BatchWithdrawals:
         return result.contribution_ids
 
     def announce_batch(self, batch_id: int) -> None:
-        """Tell the cluster, since an older state of this disk may hold the batch unsent."""
+        """Withdraw it also from delayed uploads, and from those of this disk's other states."""
         approval, bank = self._reference_set.read_approval(batch_id), self._bank
         is_known = any(map(approval.is_same_batch, self._ledger.withdrawn_approvals))
         if approval.identity is not None and not is_known:

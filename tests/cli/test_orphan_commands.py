@@ -157,7 +157,7 @@ def test_a_returning_node_repeats_exactly_the_lost_removals(cli, cluster, create
 
     cluster.start_node(2)
     wait_until_listed(client, ids[2:])
-    wait_until(lambda: "deferred lost withdrawals" in cluster.get_log_path(2).read_text(), **LIMIT)
+    wait_until(lambda: {r.contribution_id for r in client.list_removals("door")} == {*ids}, **LIMIT)
     expected = list_rows([4]) | list_rows([1], 3)
     assert export_rows(publish_rows(2)[1]) == expected
     assert export_rows(publish_rows(3)[1]) == expected | list_rows([3], 3)

@@ -67,10 +67,8 @@ def test_a_deferred_withdrawal_outlives_the_metadata_store(
             options = ("--old-data-directory", "second/nodes/node-0/data")
             cli.read_text("restore", "backup", *options, "-c", cluster.client_config_path)
         client = cluster.create_client()
-        assert [item.contribution_id for item in client.list_orphans()] == [
-            selection.contribution_id
-        ]
-        wait_until(lambda: client.get_pending_removals("door").withdrawals)
+        (withdrawal,) = client.get_pending_removals("door").withdrawals
+        assert withdrawal.contribution_id == selection.contribution_id
         publish_rows(client, 1)
         np.testing.assert_array_equal(client.export_vectors("door")[20:], create_rows(20, 1)[2:])
         wait_until(lambda: not client.list_orphans())

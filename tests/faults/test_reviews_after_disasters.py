@@ -179,9 +179,8 @@ def test_recovery_keeps_its_own_withdrawal_that_a_newer_store_lacks(
         asyncio.run(recovery.recover_cluster(read_node_config(cluster.get_config_path(0)), []))
         cluster.start_node(0)
         cluster.wait_until_ready()
-        assert [item.contribution_id for item in client.list_orphans()] == [held_id]
-        log_path = cluster.get_log_path(0)
-        wait_until(lambda: "deferred lost withdrawals" in log_path.read_text(), timeout_seconds=240)
+        (withdrawal,) = client.get_pending_removals("door").withdrawals
+        assert withdrawal.contribution_id == held_id
         assert hold_upload(client, rows, "s1") == held_id
         version = client.wait_until_published(client.approve_contribution("door", held_id))
         exported = set(map(bytes, client.export_vectors("door", version)))

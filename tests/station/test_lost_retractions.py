@@ -53,7 +53,7 @@ def test_a_retraction_that_is_repeated_after_a_partial_resend_applies_to_it(
                 line.settle_stations(station)
         line.publish_vectors(line.sample_patches(1))
         assert line.compute_distances(defect) > 2
-        assert line.compute_distances(healthy) == 0
+        assert (line.compute_distances(healthy) == 0) == syncs_again  # Only that sync sends it.
 
 
 def test_a_retraction_applies_to_a_partial_resend_if_the_ledger_has_both(clientless_line, tmp_path):

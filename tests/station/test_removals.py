@@ -550,6 +550,8 @@ def test_refused_withdrawal_delays_no_other(line, monkeypatch, error_type):
         return withdraw_rows(*arguments, approval=approval, **options)
 
     monkeypatch.setattr(line.client, "withdraw_rows", refuse_first_batch)
+    # The announcement of a batch would withdraw its rows too.
+    monkeypatch.setattr(line.client, "record_withdrawn_approval", lambda *_, **__: None)
     with line.open_station() as station:
         batch_ids = [station.add_approved_patches(part) for part in parts]
         line.sync_station(station)

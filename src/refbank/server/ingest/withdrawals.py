@@ -26,7 +26,7 @@ from refbank.protocol.withdrawals import (
 from refbank.server.cluster import keys
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger import held_uploads
-from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys, list_removal_keys
 from refbank.storage.blobs import MissingBlobError
 
 # Of a part type's unpublished withdrawals. Every read of the tail has them all. Small requests get
@@ -112,7 +112,7 @@ class Withdrawals(RemovalSet):
 
     def _check_size(self, snapshot: LedgerSnapshot, removals: list[Removal]) -> None:
         """A repetition takes no room."""
-        name, known = self._name, snapshot.find_removals([item.target for item in removals])
+        known = snapshot.find_removals([item.target for item in removals])
         known_ids = {item.removal_id for item in known}
         row_count = sum(len(r.row_indices) for r in removals if r.removal_id not in known_ids)
         if row_count > MAX_WITHDRAWN_ROW_COUNT:
@@ -120,7 +120,10 @@ class Withdrawals(RemovalSet):
                 f"the request withdraws over {MAX_WITHDRAWN_ROW_COUNT} rows, which is the "
                 "limit; retract the contributions instead"
             )
-        prefix = keys.format_withdrawal_prefix(name)
+        self._check_pending_bytes(snapshot, row_count)
+
+    def _check_pending_bytes(self, snapshot: LedgerSnapshot, row_count: int) -> None:
+        name, prefix = self._name, keys.format_withdrawal_prefix(self._name)
         size = sum(len(r.value) for k, r in snapshot.records.items() if k.startswith(prefix))
         limit = MAX_PENDING_BYTES * (1 if row_count > MAX_SMALL_WITHDRAWAL_ROW_COUNT else 2)
         if row_count and size > limit:
@@ -200,12 +203,11 @@ class Withdrawals(RemovalSet):
         if approval.identity is None:
             return
         removal = _create_batch_removal(station_id, approval, author, "withdrawn at the station")
-        snapshot = await self.read_ledger([keys.format_removal_prefix(self._name)])
+        snapshot = await self.read_ledger(list_removal_keys(self._name))
+        self._check_pending_bytes(snapshot, row_count=1)  # The batch's own rows are not known yet.
         known = await self._read_locally(snapshot.find_removals, [removal.target])
-        if (
-            sum(abs(r.created_at - removal.created_at) < 3600 for r in known)
-            >= MAX_HOURLY_BATCH_COUNT
-        ):
+        recent = [item for item in known if abs(item.created_at - removal.created_at) < 3600]
+        if len(recent) >= MAX_HOURLY_BATCH_COUNT:
             raise OverloadedError(
                 f"station_id={station_id!r} has withdrawn {MAX_HOURLY_BATCH_COUNT} batches within "
                 "an hour, which is the limit; retry later"

@@ -160,12 +160,27 @@ groups:
             {{ $labels.station }} has not inspected {{ $value | humanizePercentage }} of its recent
             parts of {{ $labels.part_type }}
 
+      - alert: RefbankDecisionsNotBackedUp
+        expr: max by (subject) (refbank_problem{kind="decisions_not_backed_up"})
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A restore would undo decisions on {{ $labels.subject }}; see refbank status"
+
+      - alert: RefbankBackupStopped
+        expr: max by (subject) (refbank_problem{kind=~"backup_follower_down|backup_failing"})
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The backup in {{ $labels.subject }} is not kept current; see refbank status"
+
       # The excluded kinds have alerts of their own.
       - alert: RefbankProblem
         expr: >-
           max by (kind, subject) (refbank_problem{
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
           kind!~"known_defect_passes|contribution_covers_defect",
+          kind!~"decisions_not_backed_up|backup_follower_down|backup_failing",
           kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction",
           kind!~"station_threshold_outlying|station_not_inspecting|publication_late"})
         for: 5m

@@ -15,7 +15,16 @@ import msgspec
 from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
-from refbank.protocol import ledger, messages, removals, reviews, uploads, withdrawals
+from refbank.protocol import (
+    backups,
+    decision_replies,
+    ledger,
+    messages,
+    removals,
+    reviews,
+    uploads,
+    withdrawals,
+)
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.endpoint_trust import ScoringUrlQuery, ScoringUrls
 from refbank.protocol.heads import HeadCheck, SignedHead
@@ -159,7 +168,7 @@ OPERATIONS = {
     "get_merge_progress": Operation("Read how far the running merge is.", ledger.MergeProgress),
     "retract_contributions": Operation(
         "Retract many contributions. Each version applies as many as take about 90 seconds. "
-        "The answer has a ContributionRecord or an UnmatchedRetraction for each.",
+        "The answer has a RetractionReply or an UnmatchedRetractionReply for each.",
         list[Any],
         messages.BulkRetractionRequest,
     ),
@@ -168,7 +177,7 @@ OPERATIONS = {
         "own contributions from before a restore or a recovery. After one, an administrator's "
         "retraction of an unknown ID is unmatched, and applies if the contribution is resent. Its "
         "station may then retract a resend under another ID, by naming the lost_digest.",
-        (ledger.ContributionRecord, ledger.UnmatchedRetraction),
+        (decision_replies.RetractionReply, decision_replies.UnmatchedRetractionReply),
         messages.RetractionRequest,
         query=ledger.RetractionQuery,
     ),
@@ -237,7 +246,7 @@ OPERATIONS = {
     ),
     "approve_contribution": Operation("Acknowledge a held upload.", ledger.Receipt),
     "reject_contribution": Operation(
-        "Delete a held upload for good.", reviews.HeldContribution, reviews.RejectionRequest
+        "Delete a held upload for good.", decision_replies.RejectionReply, reviews.RejectionRequest
     ),
     "list_receipt_keys": Operation("List the public keys that verify receipts.", list[str]),
     "restore_receipt_key": Operation("Trust a backup's receipt key; return all keys.", list[str]),
@@ -253,7 +262,7 @@ OPERATIONS = {
     "withdraw_rows": Operation(
         "Exclude rows of contributions from all later versions, in one version. A station may "
         "withdraw only its own. Wait with get_contribution and wait_until=retracted.",
-        withdrawals.WithdrawalResult,
+        decision_replies.WithdrawalReply,
         withdrawals.WithdrawalRequest,
     ),
     "list_stations": Operation("List each station's activity.", list[messages.StationStatus]),
@@ -388,7 +397,7 @@ OPERATIONS = {
     ),
     "delete_part_type": Operation(
         "Delete a part type with all of its data, for good.",
-        messages.Tombstone,
+        decision_replies.DeletionReply,
         query=part_types.DeletionQuery,
     ),
     "list_deleted_part_types": Operation(
@@ -408,7 +417,7 @@ OPERATIONS = {
         messages.CredentialRequest,
         administration.CredentialQuery,
     ),
-    "revoke_credential": Operation("Revoke a credential.", messages.Credential),
+    "revoke_credential": Operation("Revoke a credential.", decision_replies.RevocationReply),
     "get_members_revision": Operation("Return the revision that a member change can require.", int),
     "add_member": Operation(
         "Add a node.", list[messages.Member], messages.Member, query=administration.MemberQuery
@@ -423,6 +432,29 @@ OPERATIONS = {
         "Put orphans back into the ledger, with their receipts.", list[Orphan], OrphanRequest
     ),
     "discard_orphans": Operation("Delete orphans for good.", list[Orphan], OrphanRequest),
+    "wait_until_backed_up": Operation(
+        "Say whether a backup has all removals so far. Waits a few seconds for a follower.",
+        backups.BackupStatus,
+    ),
+    "begin_backup": Operation(
+        "Begin a backup; return the position to confirm.", backups.StorePosition
+    ),
+    "confirm_backup": Operation(
+        "Record that a backup has the decisions up to a position.",
+        backups.BackupConfirmation,
+        backups.BackupConfirmation,
+    ),
+    "list_head_digests": Operation("Read each part type's newest digest.", dict[str, str]),
+    "get_subject_state": Operation(
+        "Read the part type, tombstones and credential of a name or ID.", backups.SubjectState
+    ),
+    "register_follower": Operation(
+        "Register a backup follower for 30 s; return the registration's ID.",
+        str,
+        backups.FollowerHeartbeat,
+    ),
+    "unregister_follower": Operation("End a backup follower's registration.", str),
+    "get_backup_changes": Operation("List what a follower has to copy.", backups.BackupChanges),
     "begin_restore": Operation(
         "Begin a restore; return the lowest new version number.", int, query=restore.NumberingQuery
     ),

@@ -156,8 +156,8 @@ def test_a_revoked_token_stays_invalid_after_a_restore(tmp_path, run_command, ha
 def test_an_absent_or_newer_backup_is_refused(tmp_path):
     with pytest.raises(errors.InvalidInputError, match="missing or corrupt"):
         read_backup_index(tmp_path)
-    write_checked_file(tmp_path / INDEX_NAME, b'{"format_version": 2}')
-    with pytest.raises(errors.InvalidInputError, match="format_version=2"):
+    write_checked_file(tmp_path / INDEX_NAME, b'{"format_version": 3}')
+    with pytest.raises(errors.InvalidInputError, match="format_version=3"):
         read_backup_index(tmp_path)
 
 

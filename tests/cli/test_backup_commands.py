@@ -9,7 +9,7 @@ import pytest
 from refbank import Station
 from refbank.banks.backup import list_entry_blobs, read_backup_index
 from refbank.banks.store import open_blob_store, read_ledger_chunk
-from refbank.cli import backup
+from refbank.cli import backup_pass
 from refbank.client.restore import RestoreClient
 from refbank.concurrency import run_coroutine
 from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
@@ -262,7 +262,7 @@ def test_pruning_precedes_the_copying(
     tombstone = client.delete_part_type("door")
     if is_deletion_backed_up:
         cli.read_text("backup", "backup")
-    monkeypatch.setattr(backup, "download_missing_blob", fail_download)
+    monkeypatch.setattr(backup_pass, "download_missing_blob", fail_download)
     assert "No space" in cli.read_error("backup", "backup", "--prune-deleted")
     kept_id = client.get_part_type("hood").part_type_id
     assert [path.name for path in Path("backup/part-types").iterdir()] == [kept_id]
@@ -276,27 +276,27 @@ def test_pruning_precedes_the_copying(
     [
         ("has_version", False, ()),
         ("download_missing_blob", False, ("--prune-deleted",)),
-        ("_get_pending_removals", True, ("--verify",)),
+        ("_read_head_and_removals", True, ("--verify",)),
     ],
 )
 def test_backup_completes_if_a_part_type_is_deleted_meanwhile(
     cli, old_cluster, publish_part_type, monkeypatch, function_name, reuses_name, options
 ):
     """The deletion precedes the backup's first call of `function_name`."""
-    client, function = old_cluster.create_client(), getattr(backup, function_name)
+    client, function = old_cluster.create_client(), getattr(backup_pass, function_name)
     deleted_head = publish_part_type(client, "door")
     cli.read_text("backup", "backup")
     publish_part_type(client, "door", 2)
     expected = {"hood": publish_part_type(client, "hood").digest}
 
     def delete_and_call(*arguments, **keywords):
-        monkeypatch.setattr(backup, function_name, function)
+        monkeypatch.setattr(backup_pass, function_name, function)
         client.delete_part_type("door")
         if reuses_name:
             expected["door"] = publish_part_type(client, "door", 3).digest
         return function(*arguments, **keywords)
 
-    monkeypatch.setattr(backup, function_name, delete_and_call)
+    monkeypatch.setattr(backup_pass, function_name, delete_and_call)
     cli.read_text("backup", "backup", *options)
     index = read_backup_index(Path("backup"))
     assert {entry.part_type.name: entry.digest for entry in index.entries} == expected

@@ -185,6 +185,15 @@ def test_every_operation_answers_as_described(
     tombstone = call("delete_part_type", part_type="hood", part_type_id="hood")
     assert call("list_deleted_part_types") == [call("restore_tombstone", tombstone)]
 
+    heartbeat, follower = {"location": "nas"}, {"follower_id": "f1"}
+    call("register_follower", heartbeat, **follower)
+    call("get_backup_changes", **follower)
+    call("unregister_follower", **follower)
+    call("confirm_backup", {"position": call("begin_backup"), "subject": "door"})
+    assert call("wait_until_backed_up", **door) == {"is_backed_up": None}
+    assert "door" in call("list_head_digests")
+    assert call("get_subject_state", subject="hood")["part_type"] is None
+
     call("begin_restore")
     call("restore_withdrawal", {"reason": "test", "contributions": rows}, **door)
     call("retract_contribution", {"reason": "test"}, **door, contribution_id="0" * 32)

@@ -96,4 +96,5 @@ async def test_only_a_cache_loses_its_banks_when_it_joins_another_cluster(create
         for node in cluster.nodes:
             (node.directory / "part-types" / "p").mkdir(parents=True)
             discard_cluster_state(node.config)
-        assert [(node.directory / "part-types").exists() for node in cluster.nodes] == [True, False]
+        paths = [node.directory / "part-types" / "p" for node in cluster.nodes]
+        assert [path.exists() for path in paths] == [True, False]

@@ -164,3 +164,16 @@ tests:
       - expr: count by (alertname, station) (ALERTS{alertstate="firing", station!=""})
         eval_time: 15m
         exp_samples: [{labels: '{alertname="RefbankStationNotInspecting", station="blind"}', value: 1}]
+
+  - name: only a lasting backup problem fires, and only its own alert
+    interval: 1m
+    input_series:
+      - {series: 'refbank_problem{kind="decisions_not_backed_up", subject="door"}', values: 1x10}
+      - {series: 'refbank_problem{kind="decisions_not_backed_up", subject="hood"}', values: _x8 1x2}
+      - {series: 'refbank_problem{kind="backup_follower_down", subject="nas"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, subject) (ALERTS{alertstate="firing", subject!=""})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RefbankDecisionsNotBackedUp", subject="door"}', value: 1}
+          - {labels: '{alertname="RefbankBackupStopped", subject="nas"}', value: 1}

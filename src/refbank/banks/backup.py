@@ -11,14 +11,15 @@ from pathlib import Path
 
 import msgspec
 
-from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
+from refbank.banks.store import iterate_chain, open_blob_store, read_ledger_chunk, read_manifest
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
-from refbank.protocol.ledger import PendingRemovals, Retraction
+from refbank.protocol.ledger import PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
+from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, encode_digests
 from refbank.system.files import (
@@ -30,7 +31,7 @@ from refbank.system.files import (
     write_checked_file,
 )
 
-BACKUP_FORMAT_VERSION = 1
+BACKUP_FORMAT_VERSION = 2
 INDEX_NAME = "backup-index"
 INDEX_COPY_NAME = "backup-index.copy"
 
@@ -39,8 +40,7 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     part_type: PartType
     version: int  # 0 before the first version
     digest: str | None
-    unmatched_retractions: tuple[Retraction, ...] = ()
-    pending_removals: PendingRemovals = PendingRemovals()
+    removals: tuple[Removal, ...] = ()  # those that its versions do not record
 
 
 class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,6 +60,36 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
         if self.cluster is None:
             return (Ancestor(cluster_id=None, authority_digest=self.authority_digest),)
         return self.cluster.list_lineage()
+
+
+class _Format1Entry(BackupEntry, frozen=True, kw_only=True):
+    unmatched_retractions: tuple[Retraction, ...] = ()
+    pending_removals: PendingRemovals = PendingRemovals()
+
+    def convert_to_entry(self) -> BackupEntry:
+        retractions = (*self.unmatched_retractions, *self.pending_removals.retractions)
+        removals = tuple(unite_removals([*retractions, *self.pending_removals.withdrawals]))
+        return BackupEntry(
+            part_type=self.part_type, version=self.version, digest=self.digest, removals=removals
+        )
+
+
+class _Format1Index(BackupIndex, frozen=True, kw_only=True):
+    entries: tuple[_Format1Entry, ...]
+    deleted_entries: tuple[_Format1Entry, ...] = ()
+
+
+def _decode_index(content: bytes) -> BackupIndex:
+    index = decode_record(content, BackupIndex, (1, BACKUP_FORMAT_VERSION), "the backup")
+    if index.format_version == BACKUP_FORMAT_VERSION:
+        return index
+    old = decode_record(content, _Format1Index, 1, "the backup")
+    return msgspec.structs.replace(
+        index,
+        format_version=BACKUP_FORMAT_VERSION,
+        entries=tuple(entry.convert_to_entry() for entry in old.entries),
+        deleted_entries=tuple(entry.convert_to_entry() for entry in old.deleted_entries),
+    )
 
 
 def undelete_entries(
@@ -105,10 +135,13 @@ def has_backup_index(directory: Path) -> bool:
 
 
 def read_backup_index(directory: Path) -> BackupIndex:
-    """The copy is only a fallback, since releases before 0.5.0 do not update it."""
+    """Omit the decisions that a follower has added since; see `read_backup`.
+
+    The copy is only a fallback, since releases before 0.5.0 do not update it.
+    """
     for name in (INDEX_NAME, INDEX_COPY_NAME):
         if (content := read_checked_file(directory / name)) is not None:
-            return decode_record(content, BackupIndex, BACKUP_FORMAT_VERSION, "the backup")
+            return _decode_index(content)
     raise InvalidInputError(
         f"{directory / INDEX_NAME} is missing or corrupt, and so is {INDEX_COPY_NAME}; expected a "
         "complete backup"
@@ -131,9 +164,12 @@ def open_backup_blobs(directory: Path, name: str, part_type_id: str | None = Non
 
 
 def iterate_permanent_blobs(
-    blobs: BlobStore, head_digest: str, skipped: PackIndex | None = None
+    blobs: BlobStore,
+    head_digest: str,
+    skipped: PackIndex | None = None,
+    base_digest: str | None = None,
 ) -> Iterator[str]:
-    """Yield the permanent blobs of a version and its ancestors.
+    """Yield the permanent blobs of a version and its ancestors after `base_digest`.
 
     Each manifest and ledger chunk is yielded before it is read, so the caller can fetch it.
     The blobs that `skipped` lists are omitted.
@@ -145,7 +181,7 @@ def iterate_permanent_blobs(
         return itertools.compress(digests, ~skipped.find_packed(encode_digests(digests)))
 
     digest: str | None = head_digest
-    while digest is not None:
+    while digest is not None and digest != base_digest:
         yield from select_blobs([digest])
         manifest = read_manifest(blobs, digest)
         yield from select_blobs([manifest.ledger, manifest.row_changes])
@@ -177,6 +213,17 @@ def list_entry_blobs(
         ) from error
     recomputable = read_manifest(blobs, entry.digest).list_recomputable_blobs()
     return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
+
+
+def read_all_removals(directory: Path, entry: BackupEntry) -> list[Removal]:
+    """Return the entry's removals, with those that its versions record."""
+    removals = list(entry.removals)
+    if entry.digest is not None:
+        blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
+        blobs.keeps_corrupt_files = True
+        for manifest in iterate_chain(blobs, read_manifest(blobs, entry.digest)):
+            removals += list_chunk_removals(read_ledger_chunk(blobs, manifest.ledger))
+    return unite_removals(removals)
 
 
 def prune_deleted_entries(

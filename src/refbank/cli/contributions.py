@@ -20,7 +20,14 @@ from refbank.cli.options import (
     VersionOption,
     open_client,
 )
-from refbank.cli.output import create_progress, format_time, print_fields, print_json, print_records
+from refbank.cli.output import (
+    create_progress,
+    format_time,
+    print_backup_state,
+    print_fields,
+    print_json,
+    print_records,
+)
 from refbank.cli.selection import (
     OptionalPartTypeArgument,
     SinceOption,
@@ -35,6 +42,7 @@ from refbank.cli.selection import (
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.decision_replies import RetractionReply
 from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
 
 application = typer.Typer()
@@ -189,9 +197,16 @@ def _find_selected(
     return [record for record in records if record.retracted_version is None]
 
 
+def _read_reply(
+    client: Client, part_type: str, contribution_id: str, is_backed_up: bool | None
+) -> RetractionReply:
+    record = client.get_contribution(part_type, contribution_id)
+    return RetractionReply(**msgspec.structs.asdict(record), is_backed_up=is_backed_up)
+
+
 def _wait_until_retracted(
-    client: Client, records: Sequence[ContributionRecord]
-) -> list[ContributionRecord]:
+    client: Client, records: Sequence[RetractionReply]
+) -> list[RetractionReply]:
     ids_by_part_type = defaultdict(list)
     for receipt in (record.receipt for record in records):
         ids_by_part_type[receipt.part_type].append(receipt.contribution_id)
@@ -203,7 +218,8 @@ def _wait_until_retracted(
             )
     warn_of_near_copies(client, ids_by_part_type)
     return [
-        client.get_contribution(r.receipt.part_type, r.receipt.contribution_id) for r in records
+        _read_reply(client, r.receipt.part_type, r.receipt.contribution_id, r.is_backed_up)
+        for r in records
     ]
 
 
@@ -246,6 +262,7 @@ def retract_contributions(
     with open_client(config) as client:
         if part_type is not None and contribution_id is not None:
             result = client.retract_contribution(part_type, contribution_id, reason=reason)
+            print_backup_state([result.is_backed_up])
             if isinstance(result, UnmatchedRetraction):
                 _print_unmatched(result, as_json)
             else:
@@ -265,6 +282,7 @@ def retract_contributions(
             for record in client.retract_contributions(name, contribution_ids, reason=reason)
             if isinstance(record, ContributionRecord)
         ]
+        print_backup_state(record.is_backed_up for record in records)
         if wait:
             records = _wait_until_retracted(client, records)
     if as_json:
@@ -299,7 +317,8 @@ def withdraw_approval(
         if not yes:
             confirm_action(f"withdraw the {subject}")
         contribution_ids = client.withdraw_approval(part_type, vector_id, reason=reason)
-        records = [client.get_contribution(part_type, key) for key in contribution_ids]
+        print_backup_state([is_backed_up := contribution_ids.is_backed_up])
+        records = [_read_reply(client, part_type, key, is_backed_up) for key in contribution_ids]
         if wait:
             records = _wait_until_retracted(client, records)
     if approval is None:

@@ -9,7 +9,7 @@ from typing import Annotated, Literal
 import typer
 
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
-from refbank.cli.output import print_json, print_records
+from refbank.cli.output import print_backup_state, print_json, print_records
 from refbank.deployment.cluster_directory import write_config_file
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.config_files import ClientConfig, read_config_file
@@ -127,6 +127,7 @@ def revoke_credential(
     """Revoke a credential for good."""
     with open_client(config) as client:
         credential = client.revoke_credential(credential_id)
+    print_backup_state([credential.is_backed_up])
     if credential.subject == UNLISTED_SUBJECT:
         typer.echo(f"Note: credential_id={credential_id!r} was not listed; check the ID.", err=True)
     if as_json:

@@ -15,6 +15,8 @@ import msgspec
 from rich import progress
 from rich.console import Console
 
+from refbank.protocol.decision_replies import combine_backup_states
+
 T = TypeVar("T")
 
 
@@ -68,6 +70,16 @@ def print_fields(fields: Mapping[str, object]) -> None:
     width = max(map(len, fields))
     for name, value in fields.items():
         print(f"{name:{width}}  {format_value(value)}")
+
+
+def print_backup_state(states: Iterable[bool | None]) -> None:
+    """Say whether a backup has a command's decisions, unless the cluster has never had one."""
+    if (is_backed_up := combine_backup_states(states)) is not None:
+        warning = (
+            "warning: this decision applies, but it is not backed up, so a restore would undo it; "
+            "run `refbank backup`, and see `refbank status`"
+        )
+        print("This decision is backed up." if is_backed_up else warning, file=sys.stderr)
 
 
 def redirect_summary(*output_paths: Path | None) -> contextlib.AbstractContextManager[object]:

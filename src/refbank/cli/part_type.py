@@ -18,7 +18,13 @@ from refbank.cli.options import (
     PartTypeArgument,
     open_client,
 )
-from refbank.cli.output import format_time, print_fields, print_json, print_records
+from refbank.cli.output import (
+    format_time,
+    print_backup_state,
+    print_fields,
+    print_json,
+    print_records,
+)
 from refbank.cli.selection import YesOption, confirm_action
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
@@ -212,6 +218,7 @@ def delete_part_type(
             _preview_deletion(client, part_type)
             confirm_action(f"delete part type {name} with all of its data")
         tombstone = client.delete_part_type(name, part_type_id=part_type.part_type_id)
+    print_backup_state([tombstone.is_backed_up])
     if as_json:
         print_json(tombstone)
     else:

@@ -3,9 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import functools
-import itertools
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -19,21 +17,20 @@ from refbank.banks.backup import (
     BackupEntry,
     BackupIndex,
     list_entry_blobs,
-    lock_backup,
     open_backup_blobs,
+    read_all_removals,
     read_backup_index,
     undelete_entries,
 )
 from refbank.banks.store import PartTypeStore, read_manifest
 from refbank.banks.verify import verify_shards
 from refbank.banks.version_numbers import compute_unused_version
-from refbank.cli.backup import (
-    BackupArgument,
+from refbank.cli.backup import BackupArgument, print_index, wait_for_lock
+from refbank.cli.backup_pass import (
     find_manifest,
     has_version,
-    print_index,
     read_authority_digest,
-    read_index_with_warning,
+    read_backup_with_warning,
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import create_progress, format_time
@@ -41,7 +38,7 @@ from refbank.client.restore import RestoreClient, open_restore_client
 from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel, run_coroutine
 from refbank.deployment.old_removals import add_old_removals
-from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import (
     create_unlisted_credential,
@@ -49,12 +46,10 @@ from refbank.protocol.credentials import (
     read_public_key,
     validate_unlisted_id,
 )
-from refbank.protocol.identity import ClusterIdentity
-from refbank.protocol.ledger import ContributionRecord
+from refbank.protocol.identity import ClusterIdentity, classify_cluster, describe_foreign_cluster
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
 from refbank.protocol.part_type_ids import get_part_type_name, infer_ends_credentials
-from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.cores import count_available_cores
 
@@ -64,10 +59,10 @@ _POLL_INTERVAL_SECONDS = 0.5
 
 
 async def _upload_packs(restore: RestoreClient, name: str, blobs: BlobStore) -> None:
-    """The blobs of a corrupt pack, or of all if a node cannot read packs, are uploaded singly."""
+    """The blobs of a corrupt pack are uploaded singly."""
     packs = blobs.packs.read_index().names
     missing = set(await restore.find_missing_blobs(name, packs))
-    with create_progress() as progress, contextlib.suppress(ConflictError, NotFoundError):
+    with create_progress() as progress:
         for digest in progress.track(packs, description=f"packs of {name}"):
             if digest not in missing or await restore.upload_blob(name, blobs, digest) == digest:
                 await restore.restore_pack(name, digest)
@@ -145,42 +140,44 @@ async def _restore_entries(
                 await restore.restore_head(part_type.name, entry.digest)
 
 
-async def _defer_withdrawal(config: ClientConfig, name: str, message: WithdrawalRequest) -> None:
-    async with open_restore_client(config) as restore:
-        try:
-            await restore.restore_withdrawal(name, message)
-        except NotFoundError:  # from a node of release 0.4.0
-            print(
-                "warning: the backup lacks contribution_id="
-                f"{message.contributions[0].contribution_id} of part_type={name!r}; if it is "
-                f"resent, repeat its withdrawal: {message.reason!r}",
-                file=sys.stderr,
-            )
+def _add_removals(client: Client, entries: Sequence[BackupEntry]) -> None:
+    """Unite the cluster's removals with those of `entries`, and wait until they are applied."""
+    changed_ids = {
+        entry.part_type.name: client.add_removals(entry.part_type.name, entry.removals)
+        for entry in entries
+    }
+    for name, contribution_ids in changed_ids.items():
+        if contribution_ids:
+            client.wait_until_retracted(name, contribution_ids, _PUBLICATION_TIMEOUT_SECONDS)
 
 
-def _repeat_removals(client: Client, config: ClientConfig, entry: BackupEntry) -> None:
-    """Record the removals that the restored version lacks, and wait until they are applied."""
-    name, removed_ids = entry.part_type.name, list[str]()
-    for item in entry.pending_removals.withdrawals:
-        rows = RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)
-        try:
-            result = client.withdraw_rows(name, [rows], reason=item.reason, approval=item.approval)
-            removed_ids += result.contribution_ids
-        except NotFoundError:
-            message = WithdrawalRequest(
-                reason=item.reason, contributions=(rows,), approval=item.approval
-            )
-            run_coroutine(_defer_withdrawal(config, name, message))
-    retractions = (*entry.unmatched_retractions, *entry.pending_removals.retractions)
-    for reason, group in itertools.groupby(retractions, lambda retraction: retraction.reason):
-        records = client.retract_contributions(
-            name, [r.contribution_id for r in group], reason=reason
-        )
-        removed_ids += (
-            r.receipt.contribution_id for r in records if isinstance(r, ContributionRecord)
-        )
-    if removed_ids:
-        client.wait_until_retracted(name, removed_ids, _PUBLICATION_TIMEOUT_SECONDS)
+def _restore_decisions(client: Client, directory: Path, config: Path, index: BackupIndex) -> None:
+    """Repeat the backup's decisions on a running cluster. No part type is created or deleted."""
+    identity = client.fetch_cluster_identity()
+    if index.cluster and classify_cluster(index.cluster, identity) == "foreign":
+        raise ConflictError(f"this is {describe_foreign_cluster(index.cluster, identity)}")
+    current_ids = {item.part_type_id for item in client.list_part_types(from_quorum=True)}
+    revoked = [c for c in _select_credentials(index, identity, config, True, ()) if c.revoked]
+    tombstones = [item for item in index.tombstones if item.part_type_id not in current_ids]
+    run_coroutine(_restore_records(read_config_file(config, ClientConfig), revoked, tombstones))
+    deleted_ids = {item.part_type_id for item in client.list_deleted_part_types()}
+    remaining_steps = [
+        f"run `refbank part-type delete {item.name}`, which the backup has as deleted"
+        for item in index.tombstones
+        if item.part_type_id in current_ids
+    ]
+    entries = []
+    for entry in (*index.entries, *index.deleted_entries):
+        if (key := entry.part_type.part_type_id) not in deleted_ids:
+            removals = tuple(read_all_removals(directory, entry))
+            if key in current_ids:
+                entries.append(msgspec.structs.replace(entry, removals=removals))
+            elif removals:
+                command = f"refbank part-type create {entry.part_type.name} --part-type-id {key}"
+                remaining_steps.append(f"run `{command}` with its parameters, and repeat this")
+    _add_removals(client, entries)
+    if remaining_steps:
+        raise ConflictError(f"the other decisions are restored; {'; '.join(remaining_steps)}")
 
 
 def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
@@ -292,13 +289,25 @@ def run_restore_command(
         list[Path] | None,
         typer.Option(help="A surviving storage node's data, whose removals are kept. Repeatable."),
     ] = None,
+    decisions_only: Annotated[
+        bool,
+        typer.Option(
+            "--decisions-only", help="Only repeat the backup's decisions, on a running cluster."
+        ),
+    ] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
     read_backup_index(directory)  # raises before a lock file is created in a mistyped directory
-    with lock_backup(directory, is_shared=True), open_client(config) as client:
-        stored_index = read_index_with_warning(directory)
+    if decisions_only and (keep_credentials or revoke or undelete or skip or old_data_directory):
+        raise InvalidInputError("--decisions-only excludes the options of a whole restore")
+    with wait_for_lock(directory, is_shared=True), open_client(config) as client:
+        stored_index = read_backup_with_warning(directory)
+        if decisions_only:
+            _restore_decisions(client, directory, config, stored_index)
+            print("The cluster has all of the backup's decisions.", file=sys.stderr)
+            return
         successor_ids = (
             _select_successor_ids(stored_index, skip or ()) if old_data_directory else []
         )
@@ -346,16 +355,15 @@ def run_restore_command(
             credentials = _select_credentials(index, identity, config, True, ())
             revoked = [credential for credential in credentials if credential.revoked]
             run_coroutine(_restore_records(settings, revoked, index.tombstones))
-        for entry in index.entries:  # No station resends before the next step.
-            _repeat_removals(client, settings, entry)
+        _add_removals(client, index.entries)  # No station resends before the next step.
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)
     undeleted = _read_heads(directory, undeleted_entries)
     copied_at = min([index.created_at, *(head.created_at for head in undeleted)])
     print(
-        f"warning: the backup lacks the retractions after {format_time(copied_at)}. Those "
-        "that a station, a scoring-only node or --old-data-directory has are repeated; repeat any "
-        "others now, also of contributions that have not been resent yet.",
+        f"warning: the backup lacks the retractions after {format_time(copied_at)} that were not "
+        "reported as backed up. Those that a station, a scoring-only node or --old-data-directory "
+        "has are repeated; repeat any others now, also of contributions that have not been resent.",
         file=sys.stderr,
     )

@@ -13,7 +13,14 @@ import typer
 
 from refbank.cli.near_copies import keep_near_copies, list_near_copies, warn_of_near_copies
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
-from refbank.cli.output import create_progress, format_time, print_json, print_records, print_table
+from refbank.cli.output import (
+    create_progress,
+    format_time,
+    print_backup_state,
+    print_json,
+    print_records,
+    print_table,
+)
 from refbank.cli.selection import (
     OptionalPartTypeArgument,
     SinceOption,
@@ -29,10 +36,11 @@ from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.protocol.decision_replies import RejectionReply
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.reviews import HeldContribution
 
-Outcome = TypeVar("Outcome", Receipt, HeldContribution)
+Outcome = TypeVar("Outcome", Receipt, RejectionReply)
 
 application = typer.Typer()
 
@@ -163,13 +171,15 @@ def _offer_retraction(rejected: Sequence[HeldContribution], may_ask: bool) -> bo
 def _retract_recent(
     client: Client, rejected: Sequence[HeldContribution], given_reason: str | None = None
 ) -> None:
-    retracted_keys: set[tuple[str, str]] = set()
+    retracted_keys, states = set[tuple[str, str]](), list[bool | None]()
     for review in rejected:
         name, rejection = review.part_type, review.rejection
         ids = [i for i in review.recent_contribution_ids if (name, i) not in retracted_keys]
         reason = given_reason or f"the station's upload {review.contribution_id} was rejected"
-        client.retract_contributions(name, ids, reason=(rejection and rejection.reason) or reason)
+        reason = (rejection and rejection.reason) or reason
+        states += (r.is_backed_up for r in client.retract_contributions(name, ids, reason=reason))
         retracted_keys.update((name, contribution_id) for contribution_id in ids)
+    print_backup_state(states)
     for name, contribution_id in retracted_keys:
         client.wait_until_retracted(name, contribution_id)
     print(f"Retracted {len(retracted_keys)} accepted uploads.", file=sys.stderr)
@@ -260,6 +270,7 @@ def reject_contributions(
                 retract_recent = False
         reject = functools.partial(client.reject_contribution, reason=reason)
         rejected = _decide_uploads(uploads, reject, "Rejected", as_json)
+        print_backup_state(reply.is_backed_up for reply in rejected)
         if _list_recent_ids(rejected) and retract_recent is not False:
             if not as_json:
                 _print_recent(rejected)

@@ -13,7 +13,6 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, for
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential, PartType, PartTypeRequest, Tombstone
-from refbank.protocol.withdrawals import WithdrawalRequest
 from refbank.storage.blobs import BlobStore
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
@@ -55,13 +54,6 @@ class RestoreClient:
         path = format_path(part_type.name)
         await self._request(
             "PUT", path, PartType, DEFAULT_TIMEOUT_SECONDS, message=message, query=query
-        )
-
-    async def restore_withdrawal(self, part_type: str, message: WithdrawalRequest) -> None:
-        """If the backup lacks a contribution, its resend applies the withdrawal."""
-        path = format_path(part_type, "restore", "withdrawals")
-        await self._request(
-            "POST", path, WithdrawalRequest, DEFAULT_TIMEOUT_SECONDS, message=message
         )
 
     async def restore_receipt_key(self, public_key: str) -> None:

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
@@ -14,19 +13,21 @@ from refbank.banks.backup import BackupEntry, BackupIndex
 from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.identity import classify_cluster
-from refbank.protocol.ledger import PendingRemovals, Retraction, Withdrawal
+from refbank.protocol.ledger import Contribution, Removal
+from refbank.protocol.removals import StoredRemoval, list_chunk_removals, unite_removals
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster.administration import apply_revocations
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.ledger.side_tables import decode_side_tables
-from refbank.server.ledger.tail import Entry
 from refbank.storage.blobs import MissingBlobError
 
 logger = logging.getLogger(__name__)
 
 
-def _read_published_removals(directory: Path, head: Head | None, after_version: int) -> list[Entry]:
-    store, removals = PartTypeStore(directory), list[Entry]()
+def _read_published_removals(
+    directory: Path, head: Head | None, after_version: int
+) -> list[Removal]:
+    store, removals = PartTypeStore(directory), list[Removal]()
     store.blobs.keeps_corrupt_files = True
     ledgers = {item.version: item.ledger for item in store.history.list_versions(after_version)}
     with contextlib.suppress(MissingBlobError):  # The index is not synced, so it can end early.
@@ -37,25 +38,10 @@ def _read_published_removals(directory: Path, head: Head | None, after_version: 
             ledgers[manifest.version] = manifest.ledger
     for version, digest in sorted(ledgers.items()):
         try:
-            chunk = read_ledger_chunk(store.blobs, digest)
-            removals += (*chunk.retractions, *chunk.withdrawals)
+            removals += list_chunk_removals(read_ledger_chunk(store.blobs, digest))
         except MissingBlobError:
             logger.warning("%s lacks the removals of version=%d, if any", directory, version)
     return removals
-
-
-def _replace_parts(items: Sequence[Entry]) -> list[Entry]:
-    """Replace each part of a split removal with its request, unless `items` has that too."""
-    requested_rows = defaultdict[str, set[int]](set)
-    for item in items:
-        if isinstance(item, Withdrawal) and not item.is_partial:
-            requested_rows[item.contribution_id].update(item.row_indices)
-    return [
-        item.get_requested_removal() if isinstance(item, Withdrawal) else item
-        for item in items
-        if not (isinstance(item, Withdrawal) and item.is_partial)
-        or not requested_rows[item.contribution_id].issuperset(item.row_indices)
-    ]
 
 
 def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) -> BackupEntry:
@@ -63,18 +49,14 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
     if name not in catalog.part_types or catalog.part_types[name].part_type_id != part_type_id:
         return entry
     directory = data_directory / PART_TYPES_DIRECTORY_NAME / part_type_id
-    items: list[Entry] = [*entry.pending_removals.retractions, *entry.pending_removals.withdrawals]
+    removals: list[StoredRemoval] = list(entry.removals)
     if directory.is_dir():
-        items += _read_published_removals(directory, catalog.heads.get(name), entry.version)
-        items += EntryCopies(directory).list_entries()
+        removals += _read_published_removals(directory, catalog.heads.get(name), entry.version)
+        copies = EntryCopies(directory).list_entries()
+        removals += (item for item in copies if not isinstance(item, Contribution))
     if update := catalog.create_update((0, 0)):
-        items += decode_side_tables(update.records, name)
-    items = _replace_parts(items)
-    removals = PendingRemovals(
-        retractions=tuple(dict.fromkeys(i for i in items if isinstance(i, Retraction))),
-        withdrawals=tuple(dict.fromkeys(i for i in items if isinstance(i, Withdrawal))),
-    )
-    return replace(entry, pending_removals=removals)
+        removals += decode_side_tables(update.records, name)
+    return replace(entry, removals=tuple(unite_removals(removals)))
 
 
 def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:
@@ -111,10 +93,14 @@ def add_old_removals(
             entry = BackupEntry(part_type=part_type, version=0, digest=None)
             kept_id = entries.setdefault(name, entry).part_type.part_type_id
             if kept_id != part_type_id and _add_removals(entry, catalog, path) != entry:
+                is_undeleted = any(
+                    e.part_type.part_type_id == kept_id for e in index.deleted_entries
+                )
+                option = "omit --undelete" if is_undeleted else f"pass --skip {name}"
                 raise ConflictError(
                     f"part_type_id={part_type_id!r} in {path} has removals, but the restore would "
-                    f"give its name to part_type_id={kept_id!r}; to continue the former, pass "
-                    f"--skip {name}; to restore the latter without those removals, pass "
+                    f"give its name to part_type_id={kept_id!r}; to continue the former, "
+                    f"{option}; to restore the latter without those removals, pass "
                     f"--skip {part_type_id}"
                 )
     for path, catalog in catalogs.items():
@@ -134,8 +120,7 @@ def add_old_removals(
         entries=tuple(
             entry
             for entry in entries.values()
-            if entry.part_type.part_type_id in restored_ids
-            or entry.pending_removals != PendingRemovals()
+            if entry.part_type.part_type_id in restored_ids or entry.removals
         ),
         tombstones=tuple(item for key, item in tombstones.items() if key not in restored_ids),
     )

@@ -4,6 +4,10 @@ from __future__ import annotations
 
 import msgspec
 
+from refbank.protocol.messages import Credential, PartType, Text, Tombstone
+
+BACKUP_WAIT_SECONDS = 4.0  # the longest that the reply to a decision waits for a follower
+
 
 class Decision(msgspec.Struct, frozen=True, kw_only=True):
     """Who has taken a decision that a restore must not undo, when, and why."""
@@ -15,3 +19,44 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     author: str
     reason: str | None = None
     created_at: float
+
+
+class StorePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A point in the history of a cluster's metadata store."""
+
+    cluster_id: str
+    epoch: int
+    revision: int
+
+
+class BackupChanges(msgspec.Struct, frozen=True, kw_only=True):
+    """What a follower has to copy."""
+
+    position: StorePosition
+    catalog_revision: int  # changes with each version, and each change to a part type
+    subjects: tuple[str, ...]  # of the decisions that the follower lacks
+
+
+class SubjectState(msgspec.Struct, frozen=True, kw_only=True):
+    """What the decisions on a subject have left, apart from a part type's removals."""
+
+    part_type: PartType | None
+    tombstones: tuple[Tombstone, ...]
+    credential: Credential | None
+
+
+class BackupConfirmation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A backup has durably stored every decision up to `position`."""
+
+    position: StorePosition
+    subject: str | None = None  # None: on all subjects, and the backup is complete
+    follower_id: str | None = None  # None: a single run of `refbank backup`
+
+
+class FollowerHeartbeat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    location: Text  # of the backup, for people
+    error: Text | None = None  # why the backup is not current
+
+
+class BackupStatus(msgspec.Struct, frozen=True, kw_only=True):
+    is_backed_up: bool | None  # None if the cluster has never had a backup

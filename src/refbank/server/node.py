@@ -21,6 +21,7 @@ from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.cluster.administration import repeat_lost_revocations
+from refbank.server.cluster.backups import MAINTENANCE_INTERVAL_SECONDS, Backups
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import CONFIRMATION_INTERVAL_SECONDS, Coordinator
 from refbank.server.cluster.features import FeatureLevel
@@ -114,6 +115,7 @@ class Node:
             self.catalog, self.peers, self._store, store_has_quorum=config.metadata == "etcd"
         )
         self.feature_level = FeatureLevel(self.coordinator)
+        self.backups = Backups(self.coordinator)
         self.identity = IdentityMonitor(config, self.coordinator)
         self._downloader = Downloader(self.transport, self.peers.is_congested)
         self.archives = Archives(
@@ -338,6 +340,7 @@ class Node:
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
                 run_periodically(self.earlier_copies.update_problems, COPY_CHECK_SECONDS),
+                run_periodically(self.backups.maintain_records, MAINTENANCE_INTERVAL_SECONDS),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),

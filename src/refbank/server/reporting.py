@@ -21,6 +21,7 @@ from refbank.protocol.messages import (
     Problem,
 )
 from refbank.server.cluster import keys
+from refbank.server.cluster.backups import list_backup_problems
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.held_uploads import decode_held_entries
@@ -147,7 +148,13 @@ class Reporter:
         try:
             async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS * 2):
                 result = await self._coordinator.transact(
-                    reads=[keys.CATALOG, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS]
+                    reads=[
+                        keys.CATALOG,
+                        keys.TAILS,
+                        keys.HELD_UPLOADS,
+                        keys.ORPHAN_MARKERS,
+                        keys.BACKUP,
+                    ]
                 )
         except (UnavailableError, TimeoutError):
             return None
@@ -208,6 +215,7 @@ class Reporter:
         reported = [problem for report in reports.values() for problem in report.problems]
         reported += list_late_publications(status, time.time())
         reported += map(create_old_release_problem, self._peers.list_unsupported_ids())
+        reported += list_backup_problems(records or {}, time.time())
         for member in reports:
             state = self._peers.get_state(member)
             reported += list_unreachable_orphans(member, state, records or {})

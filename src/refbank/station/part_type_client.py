@@ -9,7 +9,8 @@ from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.backups import BACKUP_WAIT_SECONDS
 from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
@@ -57,6 +58,16 @@ class PartTypeClient:
         except NotFoundError:
             return False
         return manifest.digest == digest
+
+    def wait_until_backed_up(self) -> bool | None:
+        """Like the client's call, but an error does not hide that a withdrawal has succeeded."""
+        seconds = min(self.timeout_seconds, 2 * BACKUP_WAIT_SECONDS)
+        try:
+            return self.client.wait_until_backed_up(self.part_type, timeout_seconds=seconds)
+        except NotFoundError:  # The part type does not exist, or the node runs release 0.5.0.
+            return None
+        except RefbankError:
+            return False
 
     def list_contributions(
         self, station_id: str, head: Manifest | None

@@ -23,6 +23,7 @@ from refbank.errors import (
     RefbankError,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
+from refbank.protocol.decision_replies import WithdrawnContributionIds
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
@@ -252,10 +253,11 @@ class Station:
         *,
         reason: str = DEFAULT_WITHDRAWAL_REASON,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
-    ) -> list[str]:
+    ) -> WithdrawnContributionIds:
         """Remove one approval from the bank and from all later uploads, and nothing else.
 
         Return the acknowledged contributions with its rows; `wait_until_retracted` accepts each.
+        The list's `is_backed_up` says whether a backup of the cluster has the withdrawal.
         Unsent near copies are quarantined, and sent ones are listed in
         `get_state().suspect_batch_ids`. After UnavailableError, the next sync completes the call.
         After NotRecordedError, repeat it.
@@ -268,11 +270,12 @@ class Station:
             self._check_open()
             try:
                 bank = components.get_sync_bank(validate_timeout(timeout_seconds))
-                return components.database.run_interruptible(
+                contribution_ids = components.database.run_interruptible(
                     components.synchronizer.withdraw_batch, bank, batch_id, reason
                 )
             finally:
                 components.reports.request_report()
+        return WithdrawnContributionIds(contribution_ids, bank.wait_until_backed_up())
 
     @_defer_close
     def sync_contributions(

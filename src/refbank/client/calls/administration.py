@@ -5,8 +5,10 @@ from __future__ import annotations
 from collections.abc import Collection
 from typing import Literal
 
-from refbank.client.calls.base import BaseCalls, create_message
+from refbank.client.calls.backups import BackupCalls
+from refbank.client.calls.base import create_message
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.decision_replies import RevocationReply
 from refbank.protocol.limits import (
     validate_name,
 )
@@ -21,7 +23,7 @@ from refbank.protocol.messages import (
 _REVISION_PATH = "/v1/members-revision"
 
 
-class AdministrationCalls(BaseCalls):
+class AdministrationCalls(BackupCalls):
     async def get_status(self, *, timeout_seconds: float = TIMEOUT) -> ClusterStatus:
         return await self._request("GET", "/v1/status", ClusterStatus, timeout_seconds)
 
@@ -62,9 +64,9 @@ class AdministrationCalls(BaseCalls):
 
     async def revoke_credential(
         self, credential_id: str, *, timeout_seconds: float = TIMEOUT
-    ) -> Credential:
+    ) -> RevocationReply:
         path = f"/v1/credentials/{validate_name(credential_id, 'credential_id')}"
-        return await self._request("DELETE", path, Credential, timeout_seconds)
+        return await self._request("DELETE", path, RevocationReply, timeout_seconds)
 
     async def add_member(self, member: Member, *, timeout_seconds: float = TIMEOUT) -> None:
         path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"

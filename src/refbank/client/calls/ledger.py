@@ -17,6 +17,7 @@ from refbank.concurrency import gather_or_cancel
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.decision_replies import RetractionReply, UnmatchedRetractionReply
 from refbank.protocol.ledger import (
     ContributionQuery,
     ContributionRecord,
@@ -64,10 +65,10 @@ def _check_contribution_size(shape: tuple[int, ...]) -> None:
         )
 
 
-def convert_retraction_result(body: dict[str, Any]) -> ContributionRecord | UnmatchedRetraction:
+def convert_retraction_result(body: dict[str, Any]) -> RetractionReply | UnmatchedRetractionReply:
     if "receipt" in body:
-        return msgspec.convert(body, ContributionRecord)
-    return msgspec.convert(body, UnmatchedRetraction)
+        return msgspec.convert(body, RetractionReply)
+    return msgspec.convert(body, UnmatchedRetractionReply)
 
 
 class LedgerCalls(ScoringCalls, VersionCalls):
@@ -235,7 +236,7 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         reason: str,
         lost_digest: str | None = None,
         timeout_seconds: float = TIMEOUT,
-    ) -> ContributionRecord | UnmatchedRetraction:
+    ) -> RetractionReply | UnmatchedRetractionReply:
         """Record a retraction: later versions exclude the contribution's vectors for good.
 
         After a restore or a recovery, an administrator may name an ID that the ledger lacks. The

@@ -11,6 +11,7 @@ from refbank.client.calls.versions import VersionCalls
 from refbank.errors import ConflictError, NotFoundError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.decision_replies import DeletionReply
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import (
     DEFAULT_CAPACITY,
@@ -163,7 +164,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
 
     async def delete_part_type(
         self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
-    ) -> Tombstone:
+    ) -> DeletionReply:
         """Delete the part type with all of its contributions and versions, for good.
 
         `part_type_id` defaults to the name's current one. A retry never deletes a later one.
@@ -175,7 +176,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
             part_type_id = part_type.part_type_id
         query = {"part_type_id": part_type_id}
         return await self._request(
-            "DELETE", format_path(name), Tombstone, timeout_seconds, query=query
+            "DELETE", format_path(name), DeletionReply, timeout_seconds, query=query
         )
 
     async def list_deleted_part_types(self, *, timeout_seconds: float = TIMEOUT) -> list[Tombstone]:

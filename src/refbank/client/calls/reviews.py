@@ -19,7 +19,12 @@ from refbank.concurrency import gather_or_cancel
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
-from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
+from refbank.protocol.decision_replies import (
+    RejectionReply,
+    RetractionReply,
+    UnmatchedRetractionReply,
+)
+from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import BulkRetractionRequest
 from refbank.protocol.reviews import (
@@ -101,12 +106,12 @@ class ReviewCalls(LedgerCalls):
         *,
         reason: str | None = None,
         timeout_seconds: float = TIMEOUT,
-    ) -> HeldContribution:
+    ) -> RejectionReply:
         """Delete a held upload for good. Raises ConflictError if it has been acknowledged."""
         path = format_contribution_path(part_type, contribution_id) + "/rejection"
         message = create_message(RejectionRequest, reason=reason)
         return await self._request_ledger(
-            part_type, "PUT", path, HeldContribution, timeout_seconds, message=message
+            part_type, "PUT", path, RejectionReply, timeout_seconds, message=message
         )
 
     async def find_contributions(
@@ -152,12 +157,12 @@ class ReviewCalls(LedgerCalls):
         *,
         reason: str,
         timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
-    ) -> list[ContributionRecord | UnmatchedRetraction]:
+    ) -> list[RetractionReply | UnmatchedRetractionReply]:
         """Retract all, within `timeout_seconds` for each 10,000. Repeat it after an error."""
         if isinstance(contribution_ids, str):
             raise InvalidInputError(f"contribution_ids={contribution_ids!r:.80}; expected a list")
         path, ids = format_path(part_type, "retractions"), list(contribution_ids)
-        results: list[ContributionRecord | UnmatchedRetraction] = []
+        results: list[RetractionReply | UnmatchedRetractionReply] = []
         # Single calls repeat the error of an ID, and also serve a station and older nodes.
         with contextlib.suppress(NotFoundError, AuthenticationError):
             for start in range(0, len(ids), PAGE_SIZE):
@@ -175,7 +180,7 @@ class ReviewCalls(LedgerCalls):
 
     async def _retract_singly(
         self, part_type: str, contribution_ids: list[str], reason: str, timeout_seconds: float
-    ) -> list[ContributionRecord | UnmatchedRetraction]:
+    ) -> list[RetractionReply | UnmatchedRetractionReply]:
         remaining, records = iter(contribution_ids), {}
 
         async def retract_remaining() -> None:

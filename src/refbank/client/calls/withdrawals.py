@@ -14,6 +14,11 @@ from refbank.client.calls.ledger import LedgerCalls
 from refbank.errors import InvalidInputError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.decision_replies import (
+    WithdrawalReply,
+    WithdrawnContributionIds,
+    combine_backup_states,
+)
 from refbank.protocol.ledger import PendingRemovals, Removal
 from refbank.protocol.limits import MAX_JSON_BYTES
 from refbank.protocol.origins import Approval
@@ -23,7 +28,6 @@ from refbank.protocol.withdrawals import (
     ApprovalSelection,
     RowSelection,
     WithdrawalRequest,
-    WithdrawalResult,
 )
 
 _REQUEST_REMOVAL_COUNT = 1000
@@ -105,13 +109,13 @@ class WithdrawalCalls(LedgerCalls):
         reason: str,
         approval: Approval | None = None,
         timeout_seconds: float = TIMEOUT,
-    ) -> WithdrawalResult:
+    ) -> WithdrawalReply:
         """Exclude rows from all later versions: those named, and those of `approval`.
 
         One version applies the withdrawals of up to 64 contributions. A repetition has no effect.
         """
         path, size = format_path(part_type, "withdrawals"), MAX_WITHDRAWN_CONTRIBUTION_COUNT
-        total = WithdrawalResult(contribution_ids=[], held_ids=[])
+        replies: list[WithdrawalReply] = []
         selections = msgspec.to_builtins(list(contributions), enc_hook=_convert_indices)
         for start in range(0, len(selections), size):
             with _explain_recorded_selections(start):
@@ -122,21 +126,24 @@ class WithdrawalCalls(LedgerCalls):
                     approval=msgspec.to_builtins(approval),
                 )
                 result = await self._request_ledger(
-                    part_type, "POST", path, WithdrawalResult, timeout_seconds, message=message
+                    part_type, "POST", path, WithdrawalReply, timeout_seconds, message=message
                 )
-            total.contribution_ids.extend(result.contribution_ids)
-            total.held_ids.extend(result.held_ids)
-        return total
+            replies.append(result)
+        return WithdrawalReply(
+            contribution_ids=[key for reply in replies for key in reply.contribution_ids],
+            held_ids=[key for reply in replies for key in reply.held_ids],
+            is_backed_up=combine_backup_states(reply.is_backed_up for reply in replies),
+        )
 
     async def withdraw_approval(
         self, part_type: str, vector_id: int, *, reason: str, timeout_seconds: float = TIMEOUT
-    ) -> list[str]:
+    ) -> WithdrawnContributionIds:
         """Withdraw the approval batch of a bank row, and return the affected contributions.
 
         `wait_until_retracted` accepts each. If the upload did not name its batches, only this row
         is withdrawn, and a Station withdraws the rest in its next sync.
         """
-        contribution_ids: list[str] = []
+        contribution_ids = WithdrawnContributionIds()
         named_ids: set[str] = set()
         # The second round finds uploads from during the first. The cluster handles later ones.
         for _ in range(2):
@@ -150,4 +157,6 @@ class WithdrawalCalls(LedgerCalls):
             )
             named_ids.update(item.contribution_id for item in found.contributions)
             contribution_ids += result.contribution_ids
+            if result.is_backed_up is not None:  # It also speaks for the earlier round.
+                contribution_ids.is_backed_up = result.is_backed_up
         return contribution_ids

@@ -25,6 +25,7 @@ from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.protocol.uploads import IncompleteUploadError
 from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
+from refbank.server.api.backups import DECISION_CALLS, BackupApi, add_backup_state
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
@@ -171,7 +172,10 @@ def _create_handler(
         call = node.disk.watch_request(endpoint.handler(request))
         if endpoint.scope == "any":
             return await call
-        return await abandon_when_slow(node.peers, request, endpoint.path, call)
+        response = await abandon_when_slow(node.peers, request, endpoint.path, call)
+        if (endpoint.method, endpoint.path) in DECISION_CALLS:
+            return await add_backup_state(node, request, response)
+        return response
 
     async def create_response(request: web.Request) -> web.StreamResponse:
         started_at = time.perf_counter()
@@ -234,6 +238,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         VersionApi,
         PartTypeApi,
         AdministrationApi,
+        BackupApi,
         RestoreApi,
         OrphanApi,
         MonitoringApi,

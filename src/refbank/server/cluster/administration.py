@@ -2,12 +2,14 @@
 
 from __future__ import annotations
 
+import time
 from collections.abc import Iterable, Mapping
 
 import msgspec
 
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol import credentials
+from refbank.protocol.backups import Decision
 from refbank.protocol.layout_rules import check_new_name
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import (
@@ -25,6 +27,7 @@ from refbank.server.cluster.catalog import (
     decode_tombstones,
 )
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.keyring import Keyring, derive_scorer_credential
 from refbank.storage.metadata import Record
 
@@ -133,6 +136,8 @@ async def revoke_credential(
     credential_id: str,
     caller: Credential,
     first_administrator: Credential | None = None,
+    *,
+    author: str | None = None,
 ) -> Credential:
     """Revoke a listed credential, the caller's own, or any ID if the list may be incomplete."""
     key = keys.CREDENTIALS + validate_name(credential_id, "credential_id")
@@ -150,9 +155,18 @@ async def revoke_credential(
     else:
         raise NotFoundError(f"credential_id={credential_id!r} does not exist")
     revoked = msgspec.structs.replace(credential, revoked=True)
-    await coordinator.write_catalog(
-        {}, {key: msgspec.json.encode(revoked), keys.REVOCATIONS + credential_id: b"true"}
-    )
+    puts = {key: msgspec.json.encode(revoked), keys.REVOCATIONS + credential_id: b"true"}
+    if not credential.revoked:
+        decision = Decision(
+            kind="revocation",
+            subject=credential_id,
+            decision_id="revocation",
+            description=f"the credential of {credential.role} {credential.subject}",
+            author=author or caller.subject,
+            created_at=time.time(),
+        )
+        puts |= encode_pending_decision(decision)
+    await coordinator.write_catalog({}, puts)
     # A node ignores the changes alone if it lacks an earlier one, such as a commit that was
     # announced only to its part type's nodes.
     await coordinator.announce_changes((0, 0))
@@ -163,7 +177,9 @@ async def repeat_lost_revocations(coordinator: Coordinator) -> None:
     """Commit the revocations that this node has seen, but that the cluster has lost."""
     for credential_id in sorted(coordinator.catalog.lost_revoked_ids):
         unlisted = credentials.create_unlisted_credential(credential_id)
-        await revoke_credential(coordinator, credential_id, unlisted)
+        await revoke_credential(
+            coordinator, credential_id, unlisted, author=coordinator.peers.member.node_id
+        )
 
 
 async def revoke_scorer(coordinator: Coordinator, keyring: Keyring, node_id: str) -> None:
@@ -175,7 +191,9 @@ async def revoke_scorer(coordinator: Coordinator, keyring: Keyring, node_id: str
     may_be_scorer = member.is_scoring_only if member else await _may_have_lost_records(coordinator)
     if may_be_scorer and not keyring.has_shared_signing_key:
         credential = derive_scorer_credential(keyring.public_key, node_id)
-        await revoke_credential(coordinator, credential.credential_id, credential)
+        await revoke_credential(
+            coordinator, credential.credential_id, credential, author="remove-node"
+        )
 
 
 def check_scorer_is_not_revoked(catalog: Catalog, keyring: Keyring, member: Member) -> None:

@@ -35,6 +35,10 @@ DISK_RESETS = "disk-resets/"  # a node's key is written when its disk is found s
 ORPHAN_MARKERS = "orphan-markers/"  # by node ID: whether the node holds orphans
 FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore
 
+BACKUP = "backup/"
+BACKUP_STATE = "backup/state"  # with the followers; absent until the first backup begins
+PENDING_DECISIONS = "backup/pending/"  # by subject and ID; a deletion of the subject keeps them
+
 TAILS = "tail/"
 PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit
 LEASES = "leases/"

@@ -13,6 +13,7 @@ import msgspec
 
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, NotFoundError
+from refbank.protocol.backups import Decision
 from refbank.protocol.layout_rules import check_new_name, choose_group
 from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
@@ -34,6 +35,7 @@ from refbank.server.cluster.catalog import (
 )
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
+from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.storage.metadata import TransactionResult
 
 _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
@@ -308,9 +310,18 @@ async def delete_part_type(
                 f"part_type={name!r} exists with part_type_id={part_type_id!r}, which has "
                 "contributions; `refbank part-type delete` discards them and frees the name"
             )
+        decision = Decision(
+            kind="deletion",
+            subject=name,
+            decision_id=part_type_id,
+            description=f"part_type_id={part_type_id}",
+            author=deleted_by,
+            created_at=tombstone.deleted_at,
+        )
         result = await coordinator.write_catalog(
             conditions,
-            {key: msgspec.json.encode([*tombstones, tombstone])},
+            {key: msgspec.json.encode([*tombstones, tombstone])}
+            | encode_pending_decision(decision),
             [k for k in keys.list_part_type_keys(name) if not k.startswith(kept_prefixes)],
         )
         if result.succeeded:

@@ -9,8 +9,7 @@ from __future__ import annotations
 import msgspec
 
 from refbank.protocol.backups import Decision
-
-PENDING_DECISIONS = "backup/pending/"
+from refbank.server.cluster import keys
 
 
 class PendingRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -21,7 +20,7 @@ class PendingRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
 
 def format_pending_key(subject: str, decision_id: str = "") -> str:
     """Without `decision_id`, return the prefix of the subject's records."""
-    return f"{PENDING_DECISIONS}{subject}/{decision_id}"
+    return f"{keys.PENDING_DECISIONS}{subject}/{decision_id}"
 
 
 def encode_pending_decision(decision: Decision) -> dict[str, bytes]:

@@ -43,7 +43,14 @@ from refbank.system.files import (
 )
 
 STORE_SNAPSHOT_PATH = "/internal/store-snapshot"
-RECOVERED_KEYS = (keys.CATALOG, keys.CREDENTIALS, keys.TAILS, keys.REVIEWS, keys.FIRST_VERSION)
+RECOVERED_KEYS = (
+    keys.CATALOG,
+    keys.CREDENTIALS,
+    keys.TAILS,
+    keys.REVIEWS,
+    keys.FIRST_VERSION,
+    keys.BACKUP,
+)
 _EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
 ETCD_START_TIMEOUT_SECONDS = 60.0
 _ETCD_MEMBER_NAME = "member"  # the subdirectory with all of etcd's own files

@@ -133,9 +133,8 @@ class StationApi:
     ) -> messages.Withdrawal:
         """Remove one approval batch from the bank and from all later uploads."""
         options = msgspec.structs.asdict(query)
-        return messages.Withdrawal(
-            await self.threads.run_call(self.station.withdraw_batch, **options)
-        )
+        ids = await self.threads.run_call(self.station.withdraw_batch, **options)
+        return messages.Withdrawal(list(ids), ids.is_backed_up)
 
     async def calibrate_threshold(
         self, request: web.Request, query: messages.CalibrationQuery

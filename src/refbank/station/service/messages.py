@@ -79,8 +79,9 @@ class Approval(msgspec.Struct, frozen=True):
     batch_id: int
 
 
-class Withdrawal(msgspec.Struct, frozen=True):
+class Withdrawal(msgspec.Struct, frozen=True, omit_defaults=True):
     contribution_ids: list[str]  # that lose rows in the next version
+    is_backed_up: bool | None = None  # absent if the cluster has never had a backup
 
 
 class SyncResult(msgspec.Struct, frozen=True):

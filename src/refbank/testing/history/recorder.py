@@ -13,6 +13,12 @@ from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, ReviewError, UnavailableError
+from refbank.protocol.decision_replies import (
+    RejectionReply,
+    RetractionReply,
+    UnmatchedRetractionReply,
+    WithdrawalReply,
+)
 from refbank.protocol.ledger import (
     ContributionRecord,
     Receipt,
@@ -22,7 +28,7 @@ from refbank.protocol.ledger import (
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.reviews import HeldContribution
 from refbank.protocol.scores import ScoreResult
-from refbank.protocol.withdrawals import RowSelection, WithdrawalResult
+from refbank.protocol.withdrawals import RowSelection
 from refbank.testing.history import events
 from refbank.testing.history.events import HistoryWriter, compute_rows_digest, pack_array
 from refbank.vectors import Vectors
@@ -123,7 +129,7 @@ class RecordingClient(Client):
 
     def reject_contribution(
         self, part_type: str, contribution_id: str, **options: Any
-    ) -> HeldContribution:
+    ) -> RejectionReply:
         self._record_review_call(part_type, contribution_id, "reject")
         started_at = time.monotonic()
         rejected = super().reject_contribution(part_type, contribution_id, **options)
@@ -151,7 +157,7 @@ class RecordingClient(Client):
 
     def retract_contribution(
         self, part_type: str, contribution_id: str, **options: Any
-    ) -> ContributionRecord | UnmatchedRetraction:
+    ) -> RetractionReply | UnmatchedRetractionReply:
         identity: dict[str, Any] = {"part_type": part_type, "contribution_id": contribution_id}
         self._record_event(events.RetractionCall(is_acknowledged=False, **identity))
         record = super().retract_contribution(part_type, contribution_id, **options)
@@ -161,7 +167,7 @@ class RecordingClient(Client):
 
     def withdraw_rows(
         self, part_type: str, contributions: Sequence[RowSelection], **options: Any
-    ) -> WithdrawalResult:
+    ) -> WithdrawalReply:
         def record_call(item: RowSelection, *, is_acknowledged: bool) -> None:
             self._record_event(
                 events.WithdrawalCall(

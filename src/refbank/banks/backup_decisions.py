@@ -1,0 +1,132 @@
+"""The decisions that a follower has added to a backup since its index was written.
+
+Each file is immutable and has a copy. A follower writes them without the backup's lock, so neither
+a long pass nor a restore delays them. The next pass moves them into the index.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import secrets
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+from msgspec.structs import replace
+
+from refbank.banks.backup import BackupEntry, BackupIndex, read_backup_index
+from refbank.errors import ConflictError, InvalidInputError
+from refbank.formats import decode_record
+from refbank.protocol.backups import SubjectState
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.ledger import Removal
+from refbank.protocol.removals import unite_removals
+from refbank.system.files import (
+    LOCK_FILE_NAME,
+    AtomicFile,
+    lock_directory,
+    lock_directory_for_reading,
+    read_checked_file,
+    write_checked_file,
+)
+
+DECISIONS_FORMAT_VERSION = 1
+_DIRECTORY_NAME = "decisions"
+_ID_FILE_NAME = "follower-id"
+_SUFFIXES = (".decisions", ".copy")
+
+
+class DecisionFile(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = DECISIONS_FORMAT_VERSION
+    cluster_id: str
+    state: SubjectState
+    removals: tuple[Removal, ...] = ()  # of `state.part_type`
+
+
+@contextlib.contextmanager
+def lock_for_following(directory: Path) -> Iterator[str]:
+    """Exclude a second follower, and yield an ID that is the same after each restart."""
+    with lock_directory(own_directory := directory / _DIRECTORY_NAME, "follower", uses_file=True):
+        for path in own_directory.glob(f"*{AtomicFile.SUFFIX}"):
+            path.unlink()
+        if (nonce := read_checked_file(own_directory / _ID_FILE_NAME)) is None:
+            write_checked_file(own_directory / _ID_FILE_NAME, nonce := secrets.token_bytes(16))
+        yield blake3(nonce + bytes(directory.resolve())).hexdigest(8)  # A copy has another ID.
+
+
+def has_follower(directory: Path) -> bool:
+    if (directory / _DIRECTORY_NAME / LOCK_FILE_NAME).exists():
+        try:
+            with lock_directory_for_reading(directory / _DIRECTORY_NAME, "follower"):
+                pass
+        except ConflictError:
+            return True
+    return False
+
+
+def write_decision_file(directory: Path, file: DecisionFile) -> None:
+    path = directory / _DIRECTORY_NAME / secrets.token_hex(16)
+    for suffix in _SUFFIXES:
+        write_checked_file(path.with_suffix(suffix), msgspec.json.encode(file))
+
+
+def list_decision_files(directory: Path) -> list[Path]:
+    """Return the paths without their suffixes. Raises if the directory cannot be read."""
+    with contextlib.suppress(FileNotFoundError):
+        paths = (directory / _DIRECTORY_NAME).iterdir()
+        return sorted({path.with_suffix("") for path in paths if path.suffix in _SUFFIXES})
+    return []
+
+
+def delete_decision_files(paths: Iterable[Path]) -> None:
+    for path in paths:
+        for suffix in _SUFFIXES:
+            path.with_suffix(suffix).unlink(missing_ok=True)
+
+
+def _read_decision_file(path: Path) -> DecisionFile:
+    for suffix in _SUFFIXES:
+        if (content := read_checked_file(path.with_suffix(suffix))) is not None:
+            return decode_record(content, DecisionFile, DECISIONS_FORMAT_VERSION, str(path))
+    raise InvalidInputError(
+        f"{path}{_SUFFIXES[0]} and its copy are missing or corrupt, so the backup lacks decisions "
+        "that it has confirmed; delete both files to continue without those"
+    )
+
+
+def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIndex:
+    """Return the union, whatever the order. A new part type gets an entry without a version."""
+    entries = {e.part_type.part_type_id: e for e in (*index.entries, *index.deleted_entries)}
+    indexed_ids = set(entries)
+    tombstones = {item.part_type_id: item for item in index.tombstones}
+    credentials = {item.credential_id: item for item in index.credentials}
+    removals = {key: list(entry.removals) for key, entry in entries.items()}
+    for file in files:
+        tombstones |= {item.part_type_id: item for item in file.state.tombstones}
+        if (credential := file.state.credential) is not None and credential.revoked:
+            credentials[credential.credential_id] = credential
+        if (part_type := file.state.part_type) is not None and file.removals:
+            key = part_type.part_type_id
+            entries.setdefault(key, BackupEntry(part_type=part_type, version=0, digest=None))
+            removals.setdefault(key, []).extend(file.removals)
+    entries = {
+        k: replace(e, removals=tuple(unite_removals(removals[k]))) for k, e in entries.items()
+    }
+    return replace(
+        index,
+        entries=tuple(entry for key, entry in entries.items() if key not in tombstones),
+        deleted_entries=tuple(
+            e for k, e in entries.items() if k in tombstones and k in indexed_ids
+        ),
+        tombstones=tuple(tombstones.values()),
+        credentials=tuple(credentials.values()),
+    )
+
+
+def read_backup(directory: Path, paths: Iterable[Path] | None = None) -> BackupIndex:
+    """Return the index with the decisions of `paths`, by default all. Hold the backup's lock."""
+    index = read_backup_index(directory)
+    files = map(_read_decision_file, list_decision_files(directory) if paths is None else paths)
+    # Those of an earlier cluster are in the index, or its restore has undeleted their part types.
+    return add_decisions(index, (f for f in files if f.cluster_id == get_cluster_id(index.cluster)))

@@ -1,0 +1,395 @@
+"""One pass of a backup: brings the directory up to date with the cluster."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import sys
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import KW_ONLY, dataclass
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from refbank.banks.backup import (
+    INDEX_COPY_NAME,
+    INDEX_NAME,
+    BackupEntry,
+    BackupIndex,
+    has_backup_index,
+    iterate_permanent_blobs,
+    list_entry_blobs,
+    open_backup_blobs,
+    prune_deleted_entries,
+    write_backup_index,
+)
+from refbank.banks.backup_decisions import delete_decision_files, list_decision_files, read_backup
+from refbank.banks.disk_space import InsufficientSpaceError
+from refbank.banks.packing import (
+    plan_packs,
+    rewrite_damaged_packs,
+    select_missing_packs,
+    write_pack,
+)
+from refbank.banks.store import read_manifest
+from refbank.cli.downloads import download_missing_blob
+from refbank.cli.output import create_progress, format_time
+from refbank.client.sync_client import Client
+from refbank.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.backups import BackupConfirmation, StorePosition
+from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.identity import (
+    ClusterIdentity,
+    classify_cluster,
+    compute_authority_digest,
+    describe_foreign_cluster,
+    get_cluster_id,
+)
+from refbank.protocol.ledger import Removal
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Credential, PartType, Tombstone
+from refbank.protocol.removals import unite_removals
+from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.packs import PackIndex, decode_digests, encode_digests
+from refbank.system.files import read_checked_file
+
+# A follower reads a part type's whole history only once in this many versions, to pack it.
+_COMPACTION_VERSION_COUNT = 256
+
+
+class _CopiedVersion(NamedTuple):
+    blobs: BlobStore
+    head: Manifest
+    pack_index: PackIndex
+    unpacked: list[str]  # the copied versions' permanent blobs outside `pack_index`, oldest first
+
+
+def find_manifest(client: Client, part_type: str, version: int | None = None) -> Manifest | None:
+    try:
+        return client.get_manifest(part_type, version)
+    except NotFoundError:
+        return None
+
+
+def has_version(client: Client, entry: BackupEntry) -> bool:
+    """Return whether the cluster's chain of versions includes the head of `entry`."""
+    manifest = find_manifest(client, entry.part_type.name, entry.version) if entry.digest else None
+    return manifest is not None and manifest.digest == entry.digest
+
+
+def read_authority_digest(config: Path) -> str | None:
+    path = read_config_file(config, ClientConfig).ca_certificate
+    return None if path is None else compute_authority_digest(path)
+
+
+def read_backup_with_warning(directory: Path, paths: Sequence[Path] | None = None) -> BackupIndex:
+    """Like `read_backup`, but report a fallback to the index's copy."""
+    index = read_backup(directory, paths)
+    if read_checked_file(directory / INDEX_NAME) is None:
+        print(
+            f"warning: {directory / INDEX_NAME} is missing or corrupt; using {INDEX_COPY_NAME} of "
+            f"{format_time(index.created_at)}",
+            file=sys.stderr,
+        )
+    return index
+
+
+def _read_head_and_removals(
+    client: Client, name: str, stored: BackupEntry | None
+) -> tuple[Manifest | None, list[Removal]]:
+    """Return the head, and the removals that it and its ancestors do not record."""
+    head = find_manifest(client, name)
+    with contextlib.suppress(NotFoundError):  # A node of release 0.5.0 has no such endpoint.
+        return head, client.list_removals(name, after_version=head.version if head else 0)
+    unmatched = [item.retraction for item in client.list_unmatched_retractions(name)]
+    pending, kept = client.get_pending_removals(name), stored.removals if stored else ()
+    removals = unite_removals([*kept, *unmatched, *pending.retractions, *pending.withdrawals])
+    return find_manifest(client, name), removals  # It lists those that were published meanwhile.
+
+
+def _count_lost_removals(client: Client, entry: BackupEntry) -> int:
+    """Return how many of the removals of `entry` the cluster lacks."""
+    lost = list(entry.removals)
+    for version in (entry.version, 0):  # A follower may have copied one that its version records.
+        if lost:
+            listed = client.list_removals(entry.part_type.name, after_version=version)
+            listed_ids = {item.removal_id for item in listed}
+            removed_ids = {item.target for item in listed if item.kind != "withdrawal"}
+            lost = [
+                r for r in lost if r.removal_id not in listed_ids and r.target not in removed_ids
+            ]
+    return len(lost)
+
+
+def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
+    """The blobs of a pack that cannot be copied are then downloaded singly."""
+    for digest in blobs.packs.read_index().names if verify else ():
+        blobs.verify(digest)
+    missing = select_missing_packs(blobs, client.list_packs(part_type))
+    with create_progress() as progress, contextlib.suppress(UnavailableError):
+        for digest in progress.track(missing, description=f"packs of {part_type}"):
+            download_missing_blob(client, part_type, blobs, digest)
+            blobs.packs.install_pack(blobs.get_path(digest))
+
+
+def _copy_version(
+    client: Client, blobs: BlobStore, head: Manifest, verify: bool, base_digest: str | None
+) -> _CopiedVersion:
+    """With `base_digest`, that version and its ancestors are taken to be complete."""
+
+    def download_blob(digest: str) -> None:
+        download_missing_blob(client, head.part_type, blobs, digest, verify=verify)
+
+    blobs.delete_partial_files()
+    # These only make a restore faster, and the cluster keeps them for just a few versions.
+    with create_progress() as progress, contextlib.suppress(UnavailableError):
+        for digest in progress.track(head.list_recomputable_blobs(), description="shards"):
+            download_blob(digest)
+    if base_digest is None:
+        _copy_packs(client, blobs, head.part_type, verify)
+    with create_progress() as progress:
+        while True:
+            # With `verify`, `_copy_packs` has checked the packs.
+            index, unpacked = blobs.packs.read_index(), []
+            digests = iterate_permanent_blobs(blobs, head.digest, index, base_digest)
+            try:
+                for digest in progress.track(digests, description=head.part_type):
+                    download_blob(digest)
+                    unpacked.append(digest)
+                return _CopiedVersion(blobs, head, index, unpacked[::-1])
+            except MissingBlobError as error:  # a corrupt local copy, which is now deleted
+                download_blob(error.digest)
+
+
+def _compact_backup(client: Client, copied: _CopiedVersion) -> None:
+    """Delete the superseded blobs, and pack the permanent ones."""
+    blobs, head, index, unpacked = copied
+    others = list(
+        set(decode_digests(blobs.list_digests_compactly())).difference(
+            unpacked, head.list_recomputable_blobs()
+        )
+    )
+    is_packed = index.find_packed(encode_digests(others))
+    blobs.delete_duplicates(list(itertools.compress(others, is_packed)))
+    for digest in itertools.compress(others, ~is_packed):
+        blobs.delete(digest)
+    with contextlib.suppress(InsufficientSpaceError):
+        rewrite_damaged_packs(blobs)
+        for sizes in plan_packs(blobs, unpacked):
+            try:
+                write_pack(blobs, sizes)
+            except MissingBlobError as error:  # a corrupt copy, which is now deleted
+                download_missing_blob(client, head.part_type, blobs, error.digest)
+
+
+def _delete_superseded_blobs(copied: _CopiedVersion, base_digest: str) -> None:
+    with contextlib.suppress(MissingBlobError):  # The next compaction repairs the manifest.
+        superseded = set(read_manifest(copied.blobs, base_digest).list_recomputable_blobs())
+        for digest in superseded.difference(copied.head.list_recomputable_blobs()):
+            copied.blobs.delete(digest)
+
+
+def _verify_deleted_entries(directory: Path, index: BackupIndex) -> None:
+    """The cluster no longer has these part types, so their copies cannot be repaired."""
+    failures = []
+    for entry in index.deleted_entries:
+        try:
+            list_entry_blobs(directory, entry, verify=True)
+        except InvalidInputError as error:
+            failures.append(f"part_type_id={entry.part_type.part_type_id!r} ({error})")
+    if failures:
+        raise InvalidInputError(
+            "the current part types are backed up, but `refbank restore --undelete` cannot restore "
+            f"{', '.join(failures)}; copy the blob from another backup, or pass --prune-deleted"
+        )
+
+
+@dataclass
+class BackupPass:
+    """The caller holds the backup's lock."""
+
+    client: Client
+    directory: Path
+    config: Path
+    _: KW_ONLY
+    verify: bool = False
+    prunes: bool = False
+    follower_id: str | None = None  # A follower skips the versions that the backup has.
+    compares_all: bool = True  # False: also skip the removals of the part types without a new one
+
+    def _refuse_lost_decisions(self, description: str) -> ConflictError:
+        return ConflictError(
+            f"{self.directory} holds {description}, which this cluster lacks; repeat the lost "
+            f"decisions with `refbank restore {self.directory} --decisions-only`"
+        )
+
+    def _check_cluster(
+        self,
+        stored: BackupIndex,
+        identity: ClusterIdentity,
+        tombstones: Sequence[Tombstone],
+        credentials: Sequence[Credential],
+    ) -> None:
+        """Refuse another cluster, and one that has lost a deletion or a revocation."""
+        if stored.cluster and classify_cluster(stored.cluster, identity) == "foreign":
+            raise ConflictError(
+                f"{self.directory} holds a backup of another cluster: this is "
+                f"{describe_foreign_cluster(stored.cluster, identity)}; use a new directory"
+            )
+        revoked_ids = {item.credential_id for item in credentials if item.revoked}
+        for item in stored.credentials:
+            if item.revoked and item.credential_id not in revoked_ids:
+                description = f"the revocation of credential_id={item.credential_id!r}"
+                raise self._refuse_lost_decisions(description)
+        lost_ids = {t.part_type_id for t in stored.tombstones} - {
+            t.part_type_id for t in tombstones
+        }
+        if lost_ids and get_cluster_id(stored.cluster) == identity.cluster_id:  # not by --undelete
+            raise self._refuse_lost_decisions(f"the deletion of part_type_id={min(lost_ids)!r}")
+
+    def _check_entry(self, entry: BackupEntry, current: PartType | None) -> None:
+        """Refuse a cluster that has lost a version or a removal of the part type."""
+        name, part_type_id = entry.part_type.name, entry.part_type.part_type_id
+        if entry.digest is not None and not has_version(self.client, entry):
+            raise ConflictError(
+                f"{self.directory} holds version={entry.version} of part_type={name!r}, which this "
+                f"cluster lacks; run `refbank restore {self.directory} --decisions-only`, and back "
+                "up into a new directory"
+            )
+        lost_count = len(entry.removals)
+        if current is not None and current.part_type_id == part_type_id:
+            try:
+                lost_count = _count_lost_removals(self.client, entry)
+            except NotFoundError:  # A node of release 0.5.0 cannot tell, so they are all kept.
+                lost_count = 0
+        if lost_count:
+            raise self._refuse_lost_decisions(f"{lost_count} removals of {part_type_id=}")
+
+    def _copy_part_type(
+        self, part_type: PartType, stored: BackupEntry | None, cleanups: list[Callable[[], None]]
+    ) -> BackupEntry:
+        """Add to `cleanups` what may be deleted once the index has the result."""
+        head, removals = _read_head_and_removals(self.client, part_type.name, stored)
+        entry = BackupEntry(
+            part_type=part_type,
+            version=head.version if head else 0,
+            digest=head.digest if head else None,
+            removals=tuple(removals),
+        )
+        if stored is not None and entry.version < stored.version:
+            raise UnavailableError(f"part_type={part_type.name!r} changed during the backup; retry")
+        base_digest = None
+        if self.follower_id and stored is not None:
+            periods = {item.version // _COMPACTION_VERSION_COUNT for item in (stored, entry)}
+            base_digest = stored.digest if len(periods) == 1 else None
+        if head is not None and head.digest != base_digest:
+            blobs = open_backup_blobs(self.directory, part_type.name, part_type.part_type_id)
+            copied = _copy_version(self.client, blobs, head, self.verify, base_digest)
+            if base_digest is None:
+                cleanups.append(partial(_compact_backup, self.client, copied))
+            else:
+                cleanups.append(partial(_delete_superseded_blobs, copied, base_digest))
+        return entry
+
+    def _write_index(
+        self,
+        tombstones: tuple[Tombstone, ...],
+        pruned_ids: set[str],
+        position: StorePosition | None,
+    ) -> BackupIndex:
+        """Copy the cluster and replace the index. Fails if `tombstones` are no longer current."""
+        client, directory, created_at = self.client, self.directory, time.time()
+        paths, stored = list_decision_files(directory), None
+        if has_backup_index(directory):
+            stored = read_backup_with_warning(directory, paths)
+        # After the decision files, so that the cluster has all that they have.
+        identity, credentials = client.fetch_cluster_identity(), tuple(client.list_credentials())
+        part_types = {item.name: item for item in client.list_part_types(from_quorum=True)}
+        deleted_ids = {tombstone.part_type_id for tombstone in tombstones}
+        if stored is not None:
+            self._check_cluster(stored, identity, tombstones, credentials)
+        stored_entries = (*stored.entries, *stored.deleted_entries) if stored else ()
+        previous = {entry.part_type.part_type_id: entry for entry in stored_entries}
+        deleted = [previous.pop(key) for key in list(previous) if key in deleted_ids]
+        unchanged_ids, heads = set(), client.list_head_digests() if self.follower_id else {}
+        for key, entry in previous.items():
+            is_same = self.follower_id and heads.get(entry.part_type.name) == entry.digest
+            if is_same and not entry.removals:
+                unchanged_ids.add(key)
+            else:
+                self._check_entry(entry, part_types.get(entry.part_type.name))
+        if pruned_ids:  # Before the copying, which may need the space.
+            pruned = tuple(t for t in tombstones if t.part_type_id in pruned_ids)
+            prune_deleted_entries(directory, stored, pruned)
+        entries, cleanups = [], list[Callable[[], None]]()
+        for part_type in part_types.values():
+            if (key := part_type.part_type_id) in deleted_ids:  # The node's catalog lags.
+                raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
+            if key in unchanged_ids and not self.compares_all:
+                entries.append(replace(previous[key], part_type=part_type))
+            else:
+                entries.append(self._copy_part_type(part_type, previous.get(key), cleanups))
+        index = BackupIndex(
+            created_at=created_at,
+            entries=tuple(entries),
+            credentials=credentials,
+            authority_digest=read_authority_digest(self.config),
+            cluster=identity,
+            receipt_keys=tuple(client.list_receipt_keys()),
+            tombstones=tombstones,
+            deleted_entries=tuple(e for e in deleted if e.part_type.part_type_id not in pruned_ids),
+        )
+        # A head that was read after a deletion may be that of the name's next part type.
+        if tuple(client.list_deleted_part_types()) != tombstones:
+            raise UnavailableError("a part type was deleted during the backup; retry")
+        if get_cluster_id(client.get_cluster_identity()) != identity.cluster_id:
+            raise UnavailableError("the cluster was restored during the backup; retry")
+        listed_ids = {entry.part_type.part_type_id for entry in entries}
+        if omitted := {key for key, entry in previous.items() if entry.digest} - listed_ids:
+            raise UnavailableError(f"the node did not list part types {sorted(omitted)}; retry")
+        trigger_failpoint("backup-before-index")
+        write_backup_index(directory, index)
+        trigger_failpoint("backup-after-index")
+        delete_decision_files(paths)
+        if position is not None:
+            client.confirm_backup(
+                BackupConfirmation(position=position, follower_id=self.follower_id)
+            )
+        for cleanup in cleanups:
+            cleanup()
+        if self.verify:
+            _verify_deleted_entries(directory, index)
+        return index
+
+    def _begin_backup(self) -> StorePosition | None:
+        """Return None if the pass has nothing to confirm."""
+        try:
+            return self.client.begin_backup() if self.compares_all else None
+        except (ConflictError, NotFoundError):  # A node of release 0.5.0 tracks no decisions.
+            if self.follower_id:
+                raise
+            return None
+
+    def update_backup(self) -> BackupIndex:
+        """An interruption at any point leaves a backup that is as complete as before."""
+        position, tombstones = self._begin_backup(), tuple(self.client.list_deleted_part_types())
+        # The option does not cover later deletions, whose copies may be needed for `--undelete`.
+        pruned_ids = {tombstone.part_type_id for tombstone in tombstones if self.prunes}
+        while True:
+            try:
+                return self._write_index(tombstones, pruned_ids, position)
+            except RefbankError:
+                # A deletion can fail any step. The next attempt reuses the copied blobs.
+                earlier, tombstones = tombstones, tuple(self.client.list_deleted_part_types())
+                if tombstones == earlier:
+                    raise

@@ -1,0 +1,176 @@
+"""The half of a backup follower that copies each decision at once, and stays registered."""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import socket
+import time
+from pathlib import Path
+from typing import NamedTuple, NoReturn
+
+from refbank.banks.backup import BackupEntry, BackupIndex, has_backup_index
+from refbank.banks.backup_decisions import DecisionFile, write_decision_file
+from refbank.client.async_client import AsyncClient
+from refbank.concurrency import cancel_tasks
+from refbank.errors import ConflictError, RefbankError, UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.backups import (
+    BackupConfirmation,
+    FollowerHeartbeat,
+    StorePosition,
+    SubjectState,
+)
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.ledger import Removal
+from refbank.protocol.limits import MAX_TEXT_LENGTH
+
+_POLL_INTERVAL_SECONDS = 0.2
+_HEARTBEAT_INTERVAL_SECONDS = 5.0
+_RETRY_DELAY_SECONDS = 1.0
+_POLL_TIMEOUT_SECONDS = 10.0
+_SHUTDOWN_TIMEOUT_SECONDS = 3.0
+_MAX_CONCURRENT_SUBJECT_COUNT = 64
+
+
+class ClusterView(NamedTuple):
+    """A pass is due when this has changed."""
+
+    cluster_id: str
+    registration_id: str | None  # None until the backup has an index of this cluster
+    catalog_revision: int
+
+
+def _convert_to_text(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()[:MAX_TEXT_LENGTH]
+
+
+class DecisionCopier:
+    """Runs on the event loop of a client of its own. The thread of the passes calls `set_index`,
+    sets `pass_error`, and reads `view` and `error`."""
+
+    def __init__(self, directory: Path, follower_id: str) -> None:
+        self._directory, self._follower_id = directory, follower_id
+        self._location = _convert_to_text(f"{socket.gethostname()}:{directory.absolute()}")
+        self._cluster_id: str | None = None
+        self._entries: dict[str, BackupEntry] = {}  # by name
+        self._stored_ids: dict[str, set[str]] = {}  # of recent removals, by part type ID
+        self._tasks: dict[str, asyncio.Task[None]] = {}  # by subject
+        self._subject_errors: dict[str, str] = {}
+        self._registration_id: str | None = None
+        self._heartbeat_at, self._heartbeat_cluster = 0.0, ("", 0)
+        self.view: ClusterView | None = None  # None while the cluster does not answer
+        self.poll_error: str | None = None
+        self.pass_error: str | None = None
+
+    @property
+    def error(self) -> str | None:
+        return (
+            self.poll_error or self.pass_error or next(iter([*self._subject_errors.values()]), None)
+        )
+
+    def set_index(self, index: BackupIndex) -> None:
+        self._entries = {entry.part_type.name: entry for entry in index.entries}
+        self._cluster_id = get_cluster_id(index.cluster)
+
+    async def _list_new_removals(
+        self, client: AsyncClient, subject: str, state: SubjectState
+    ) -> list[Removal]:
+        """Return those that the backup's versions lack, provided that the cluster has the same."""
+        entry, part_type, version = self._entries.get(subject), state.part_type, 0
+        deleted_ids = [tombstone.part_type_id for tombstone in state.tombstones]
+        if entry is not None and (stored_id := entry.part_type.part_type_id) not in deleted_ids:
+            version = entry.version
+            if part_type is None or part_type.part_type_id != stored_id:
+                raise ConflictError(f"the cluster lacks the backup's part_type_id={stored_id!r}")
+            if version and (await client.get_manifest(subject, version)).digest != entry.digest:
+                raise ConflictError(f"the cluster has another version={version} than the backup")
+        return await client.list_removals(subject, after_version=version) if part_type else []
+
+    def _store_decisions(self, file: DecisionFile) -> None:
+        write_decision_file(self._directory, file)
+        if not has_backup_index(self._directory):
+            raise ConflictError(f"{self._directory} no longer has the backup's index")
+
+    async def _copy_subject(
+        self, client: AsyncClient, subject: str, position: StorePosition
+    ) -> None:
+        """The reads follow `position`, so they include every decision up to it."""
+        state = await client.get_subject_state(subject)
+        listed = await self._list_new_removals(client, subject, state)
+        key = state.part_type.part_type_id if state.part_type else subject
+        stored_ids = self._stored_ids.get(key, set())
+        removals = tuple(item for item in listed if item.removal_id not in stored_ids)
+        file = DecisionFile(cluster_id=position.cluster_id, state=state, removals=removals)
+        trigger_failpoint("follower-before-decisions")
+        await asyncio.to_thread(self._store_decisions, file)
+        trigger_failpoint("follower-after-decisions")
+        self._stored_ids[key] = {item.removal_id for item in listed}
+        await client.confirm_backup(
+            BackupConfirmation(position=position, subject=subject, follower_id=self._follower_id)
+        )
+
+    async def _run_task(self, client: AsyncClient, subject: str, position: StorePosition) -> None:
+        try:
+            await self._copy_subject(client, subject, position)
+            self._subject_errors.pop(subject, None)
+        except (RefbankError, OSError) as error:
+            self._subject_errors[subject] = f"cannot copy the decisions on {subject}: {error}"
+            await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _send_heartbeat(self, client: AsyncClient, timeout_seconds: float) -> None:
+        error = self.error
+        heartbeat = FollowerHeartbeat(
+            location=self._location, error=error and _convert_to_text(error)
+        )
+        self._registration_id = await client.register_follower(
+            self._follower_id, heartbeat, timeout_seconds=timeout_seconds
+        )
+        self._heartbeat_at = time.monotonic()
+
+    async def _poll_changes(self, client: AsyncClient) -> ClusterView:
+        # A task that ends during the request may be listed in its answer, but needs no repetition.
+        for subject in [subject for subject, task in self._tasks.items() if task.done()]:
+            self._tasks.pop(subject).result()
+        changes = await client.get_backup_changes(
+            self._follower_id, timeout_seconds=_POLL_TIMEOUT_SECONDS
+        )
+        position, self.poll_error = changes.position, None
+        if position.cluster_id != self._cluster_id:
+            return ClusterView(position.cluster_id, None, changes.catalog_revision)
+        self._subject_errors = {
+            k: v for k, v in self._subject_errors.items() if k in changes.subjects
+        }
+        # A subject whose storage group is unavailable must not keep the others waiting.
+        for subject in sorted(changes.subjects, key=self._subject_errors.__contains__):
+            healthy_count = len(self._tasks.keys() - self._subject_errors.keys())
+            if subject not in self._tasks and healthy_count < _MAX_CONCURRENT_SUBJECT_COUNT:
+                self._tasks[subject] = asyncio.create_task(
+                    self._run_task(client, subject, position)
+                )
+        is_due = time.monotonic() > self._heartbeat_at + _HEARTBEAT_INTERVAL_SECONDS
+        if is_due or self._heartbeat_cluster != (position.cluster_id, position.epoch):
+            await self._send_heartbeat(client, _POLL_TIMEOUT_SECONDS)
+            self._heartbeat_cluster = (position.cluster_id, position.epoch)
+        return ClusterView(position.cluster_id, self._registration_id, changes.catalog_revision)
+
+    async def copy_decisions(self, client: AsyncClient) -> NoReturn:
+        """Run until cancelled. Raises an error that no retry can end, such as a revocation."""
+        try:
+            while True:
+                try:
+                    self.view = await self._poll_changes(client)
+                except UnavailableError as error:
+                    self.view, self.poll_error = None, f"the cluster is unavailable: {error}"
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        finally:
+            await cancel_tasks(self._tasks.values())
+
+    async def unregister(self, client: AsyncClient) -> None:
+        """After an error, the status keeps listing the follower, with that error."""
+        if self._registration_id is not None:
+            with contextlib.suppress(RefbankError):
+                await self._send_heartbeat(client, _SHUTDOWN_TIMEOUT_SECONDS)
+                await client.unregister_follower(
+                    self._follower_id, timeout_seconds=_SHUTDOWN_TIMEOUT_SECONDS
+                )

@@ -1,0 +1,129 @@
+"""The endpoints of backups and their followers, and the wait of the replies to decisions."""
+
+from __future__ import annotations
+
+from typing import Any, cast
+
+import msgspec
+from aiohttp import web
+
+from refbank.protocol.backups import (
+    BackupConfirmation,
+    BackupStatus,
+    FollowerHeartbeat,
+    SubjectState,
+)
+from refbank.protocol.limits import validate_name
+from refbank.server.api.requests import create_json_response, read_message
+from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, Endpoint
+from refbank.server.cluster import keys
+from refbank.server.cluster.administration import decode_credentials
+from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL_0_6,
+    Head,
+    decode_part_type,
+    decode_tombstones,
+)
+from refbank.server.node import Node
+
+# Their replies have the field `is_backed_up`; see protocol/decision_replies.py.
+DECISION_CALLS = {
+    ("PUT", PART_TYPE + "/contributions/{contribution_id}/retraction"),
+    ("POST", PART_TYPE + "/retractions"),
+    ("POST", PART_TYPE + "/withdrawals"),
+    ("PUT", PART_TYPE + "/contributions/{contribution_id}/rejection"),
+    ("DELETE", PART_TYPE),
+    ("DELETE", "/v1/credentials/{credential_id}"),
+}
+
+
+async def add_backup_state(
+    node: Node, request: web.Request, response: web.StreamResponse
+) -> web.StreamResponse:
+    """Return the reply to a committed decision, once it is known whether a backup has it."""
+    subject = request.match_info.get("part_type") or request.match_info["credential_id"]
+    if (is_backed_up := await node.backups.wait_until_backed_up(subject)) is None:
+        return response
+    message: Any = msgspec.json.decode(cast(bytes, cast(web.Response, response).body))
+    for record in message if isinstance(message, list) else [message]:
+        record["is_backed_up"] = is_backed_up
+    return create_json_response(message)
+
+
+def _get_follower_id(request: web.Request) -> str:
+    return validate_name(request.match_info["follower_id"], "follower_id")
+
+
+class BackupApi:
+    def __init__(self, node: Node) -> None:
+        self._node, self._coordinator, self._backups = node, node.coordinator, node.backups
+
+    def list_endpoints(self) -> list[Endpoint]:
+        follower = "/v1/backup/followers/{follower_id}"
+        calls = [
+            ("POST", "/v1/backup", self.begin_backup),
+            ("POST", "/v1/backup/confirmations", self.confirm_backup),
+            ("GET", "/v1/backup/heads", self.list_head_digests),
+            ("GET", "/v1/backup/subjects/{subject}", self.get_subject_state),
+            ("PUT", follower, self.register_follower),
+            ("DELETE", follower, self.unregister_follower),
+            ("GET", follower + "/changes", self.get_backup_changes),
+        ]
+        return [
+            Endpoint("GET", PART_TYPE + "/backup", self.wait_until_backed_up, EVERYONE, "storage"),
+            *(Endpoint(*call, ADMINISTRATORS, "storage") for call in calls),
+        ]
+
+    async def _require_pending_records(self) -> None:
+        """A node of release 0.5.0 commits decisions without them."""
+        await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "follow the cluster")
+
+    async def begin_backup(self, _: web.Request) -> web.Response:
+        await self._require_pending_records()
+        return create_json_response(await self._backups.begin_backup())
+
+    async def confirm_backup(self, request: web.Request) -> web.Response:
+        message = await read_message(request, BackupConfirmation)
+        await self._require_pending_records()
+        await self._backups.confirm_backup(message)
+        return create_json_response(message)
+
+    async def list_head_digests(self, _: web.Request) -> web.Response:
+        records = (await self._coordinator.transact(reads=[keys.HEADS])).records
+        return create_json_response(
+            {
+                key.removeprefix(keys.HEADS): msgspec.json.decode(record.value, type=Head).digest
+                for key, record in records.items()
+            }
+        )
+
+    async def get_subject_state(self, request: web.Request) -> web.Response:
+        subject = validate_name(request.match_info["subject"], "subject")
+        reads = [key + subject for key in (keys.PART_TYPES, keys.TOMBSTONES, keys.CREDENTIALS)]
+        records = (await self._coordinator.transact(reads=reads)).records
+        return create_json_response(
+            SubjectState(
+                part_type=decode_part_type(records, subject),
+                tombstones=tuple(decode_tombstones(records, subject)),
+                credential=next(iter(decode_credentials(records)), None),
+            )
+        )
+
+    async def register_follower(self, request: web.Request) -> web.Response:
+        heartbeat = await read_message(request, FollowerHeartbeat)
+        await self._require_pending_records()
+        return create_json_response(
+            await self._backups.register_follower(_get_follower_id(request), heartbeat)
+        )
+
+    async def unregister_follower(self, request: web.Request) -> web.Response:
+        await self._backups.unregister_follower(follower_id := _get_follower_id(request))
+        return create_json_response(follower_id)
+
+    async def get_backup_changes(self, request: web.Request) -> web.Response:
+        return create_json_response(await self._backups.read_changes(_get_follower_id(request)))
+
+    async def wait_until_backed_up(self, request: web.Request) -> web.Response:
+        part_type = await self._coordinator.find_part_type(request.match_info["part_type"])
+        is_backed_up = await self._backups.wait_until_backed_up(part_type.name)
+        return create_json_response(BackupStatus(is_backed_up=is_backed_up))

@@ -13,6 +13,7 @@ import pytest
 
 from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd import process as etcd_process
+from refbank.server.etcd.database import CorruptDatabaseError, check_page_sizes
 from refbank.server.etcd.wal import LogScrubber
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.storage.metadata import Record
@@ -60,6 +61,16 @@ def corrupt_database_header(node):
         flip_bit(get_database_path(node), page_offset + 16)
 
 
+def enlarge_root_page(node):
+    """etcd would allocate memory for 2**30 further pages."""
+    path = get_database_path(node)
+    for meta_offset in (0, 4096):
+        root = int.from_bytes(path.read_bytes()[meta_offset + 32 : meta_offset + 40], "little")
+        flip_bit(path, 4096 * root + 15, 64 >> (meta_offset > 0))
+    with pytest.raises(CorruptDatabaseError):  # Without the check, etcd must not start here.
+        check_page_sizes(node.directory / "etcd")
+
+
 CORRUPTIONS = {
     "progress": lambda node: flip_bit(node.directory / "progress", 100),
     "wal-record": lambda node: flip_occurrences(get_wal_path(node), b"committed number 10"),
@@ -69,6 +80,7 @@ CORRUPTIONS = {
     "database-value": lambda node: flip_occurrences(get_database_path(node), b"number 10"),
     "database-key": lambda node: flip_occurrences(get_database_path(node), b"committed/10"),
     "database-header": corrupt_database_header,
+    "database-page-size": enlarge_root_page,
     "database-deleted": lambda node: get_database_path(node).unlink(),
 }
 

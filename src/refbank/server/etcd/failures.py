@@ -49,7 +49,7 @@ _FATAL_LINE_PATTERN = re.compile(
 class EtcdFailure:
     cause: FailureCause
     message: str
-    is_timeout: bool = False  # The process did not exit, but stopped answering.
+    is_confirmed: bool = False  # Otherwise it is an exit, which must repeat.
 
 
 @dataclass(frozen=True)

@@ -21,6 +21,7 @@ from refbank.quorum import is_majority
 from refbank.server.concurrency import log_failure, run_periodically
 from refbank.server.config import NodeConfig
 from refbank.server.etcd.cluster import EtcdCluster, RaftMember, decode_members
+from refbank.server.etcd.database import CorruptDatabaseError
 from refbank.server.etcd.failures import (
     EtcdFailure,
     LogPosition,
@@ -207,6 +208,8 @@ class EtcdMember:
                 await self._check_wal()
                 await asyncio.to_thread(self._check_version)
                 failure = await self._run_process(set_admitted)
+            except CorruptDatabaseError as error:
+                failure = EtcdFailure("corruption", str(error), is_confirmed=True)
             except (RefbankError, OSError) as error:
                 if str(error) != self._failure:
                     logger.warning("etcd cannot run: %s", error)
@@ -230,7 +233,7 @@ class EtcdMember:
         self._exit_count += 1
         own = await self._check_own_member()  # etcd 3.5 exits at once if its ID has been removed.
         holds_votes = not own.is_learner and bool(list_wal_files(self.directory))
-        is_confirmed = failure.is_timeout or self._exit_count >= _MAX_EXIT_COUNT
+        is_confirmed = failure.is_confirmed or self._exit_count >= _MAX_EXIT_COUNT
         if is_confirmed and may_discard_directory(failure.cause, holds_votes=holds_votes):
             # All members may share the failure. Removal proves that the others have a quorum
             # without this one; otherwise etcd starts again.
@@ -299,7 +302,7 @@ class EtcdMember:
                 own = await etcd.read_position()
                 if before and others and has_skipped_writes(before, others, own):
                     message = f"it has passed revision={others.revision} without executing it"
-                    return EtcdFailure("corruption", message, is_timeout=True)
+                    return EtcdFailure("corruption", message, is_confirmed=True)
                 if before and own.revision > before.revision:
                     responsive_at, failure_count = time.monotonic(), 0
                 before, others = own, None
@@ -308,7 +311,7 @@ class EtcdMember:
         self._timeout_count += 1
         message = f"it executed nothing for {timeout_seconds:g} s while the others had a quorum"
         logger.warning("stopping etcd: %s", message)
-        return EtcdFailure("unknown", message, is_timeout=True)
+        return EtcdFailure("unknown", message, is_confirmed=True)
 
     async def _check_own_member(self) -> RaftMember:
         """Return this node's entry in etcd's list. Raises StaleDiskError if the log is not its."""

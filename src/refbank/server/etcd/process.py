@@ -19,6 +19,7 @@ from blake3 import blake3
 from refbank.errors import ConflictError, UnavailableError
 from refbank.protocol.config_files import read_text_file
 from refbank.server.config import NodeConfig
+from refbank.server.etcd.database import check_page_sizes
 from refbank.server.etcd.failures import EtcdFailure, LogPosition, classify_exit
 from refbank.server.etcd.version import find_etcd_program
 from refbank.server.identity.label import label_etcd_directory, load_identity
@@ -199,6 +200,7 @@ async def start_etcd(
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
     }
+    await asyncio.to_thread(check_page_sizes, directory)
     await asyncio.to_thread(label_etcd_directory, directory, load_identity(config))
     with _create_socket_directory() as socket_directory:
         process = await asyncio.create_subprocess_exec(

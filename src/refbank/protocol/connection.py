@@ -181,7 +181,7 @@ class Connection:
 
         def create_options(url: str) -> Mapping[str, Any]:
             statuses = (self.health.get_status(u) for u in preferred or endpoints if u != url)
-            if is_upload and (first_url not in (None, url) or Status.HEALTHY in statuses):
+            if not is_live_part and (first_url not in (None, url) or Status.HEALTHY in statuses):
                 headers = {**(options.get("headers") or {}), HAS_OTHER_NODES_HEADER: "1"}
                 return options | {"headers": headers}
             return options

@@ -51,7 +51,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.restore import RestoreApi
 from refbank.server.api.review_responses import create_review_response
 from refbank.server.api.reviews import ReviewApi
-from refbank.server.api.routes import NODES, PART_TYPE, Endpoint, Handler
+from refbank.server.api.routes import NODES, PART_TYPE, PIECES_PATH, Endpoint, Handler
 from refbank.server.api.scores import ScoreApi
 from refbank.server.api.shard_scores import ShardScoreApi
 from refbank.server.api.signed_removals import SignedRemovalApi
@@ -64,7 +64,7 @@ from refbank.server.api.slow_nodes import (
 from refbank.server.api.stations import StationApi
 from refbank.server.api.status_page import adapt_refusal
 from refbank.server.api.upload_queue import UploadQueue
-from refbank.server.api.uploads import PIECES_PATH, QUEUED_PATHS
+from refbank.server.api.uploads import QUEUED_PATHS
 from refbank.server.api.versions import VersionApi
 from refbank.server.api.withdrawals import WithdrawalApi
 from refbank.server.identity.poller import IDENTITY_PATH
@@ -157,7 +157,7 @@ def _create_handler(
             part_type = request.match_info.get("part_type")
             request[RESERVATION_KEY] = Reservation(budget, credential.credential_id, part_type)
         if endpoint.scope != "any":
-            refuse_over_slow_link(node.peers, request)
+            refuse_over_slow_link(node.peers, request, endpoint.path)
             members = await _list_members_in_scope(node, endpoint, request)
             if node.peers.member not in members:
                 members = random.sample(members, len(members))

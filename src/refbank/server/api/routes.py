@@ -20,6 +20,7 @@ READERS: frozenset[Role] = frozenset({"admin", "reader"})
 EVERYONE: frozenset[Role] = frozenset({"admin", "reader", "station", "node"})
 
 PART_TYPE = "/v1/part-types/{part_type}"
+PIECES_PATH = PART_TYPE + "/upload-pieces"
 
 
 @dataclass(frozen=True)

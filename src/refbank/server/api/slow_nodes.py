@@ -1,7 +1,7 @@
 """Keeps acknowledgements, and the waits for publications, away from a slow node.
 
-A slow node forwards these requests. With a slow link, that would not help an upload, so it refuses
-one whose client can reach another node.
+A slow node forwards these requests. With a slow link, that would not help, so it refuses
+those whose client can reach another node.
 """
 
 from __future__ import annotations
@@ -15,7 +15,7 @@ from aiohttp import web
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER
-from refbank.server.api.routes import PART_TYPE
+from refbank.server.api.routes import PART_TYPE, PIECES_PATH
 from refbank.server.cluster.peers import Peers
 
 T = TypeVar("T")
@@ -32,30 +32,31 @@ def is_ledger_path(path: str) -> bool:
     return path.startswith(_LEDGER_PATHS)
 
 
-def _is_avoidable(peers: Peers, member: Member, request: web.Request) -> bool:
-    return HAS_OTHER_NODES_HEADER in request.headers and peers.has_slow_link(member)
+def _may_move(path: str) -> bool:
+    return is_ledger_path(path) or path == PIECES_PATH
 
 
 def list_usable_holders(
     peers: Peers, members: Iterable[Member], request: web.Request
 ) -> list[Member]:
     """Return the `members` whose staged bytes the upload continues. A slow disk does not matter."""
-    return [m for m in peers.list_writable(members) if not _is_avoidable(peers, m, request)]
+    may_leave = HAS_OTHER_NODES_HEADER in request.headers
+    return [m for m in peers.list_writable(members) if not (may_leave and peers.has_slow_link(m))]
 
 
-def refuse_over_slow_link(peers: Peers, request: web.Request) -> None:
-    if _is_avoidable(peers, peers.member, request):
+def refuse_over_slow_link(peers: Peers, request: web.Request, path: str) -> None:
+    if _may_move(path) and HAS_OTHER_NODES_HEADER in request.headers and peers.is_congested():
         raise UnavailableError(f"the link of node {peers.member.node_id} is slow; use another node")
 
 
 async def abandon_when_slow(peers: Peers, request: web.Request, path: str, call: Awaitable[T]) -> T:
     """Await `call`, unless the node turns slow meanwhile. The caller's retry is then faster."""
-    if not (is_ledger_path(path) or HAS_OTHER_NODES_HEADER in request.headers):
+    if not _may_move(path):
         return await call
     task = asyncio.ensure_future(call)
     try:
         while not (await asyncio.wait([task], timeout=_POLL_SECONDS))[0]:
-            refuse_over_slow_link(peers, request)
+            refuse_over_slow_link(peers, request, path)
             if is_ledger_path(path) and peers.is_slow(peers.member):
                 raise UnavailableError(f"node {peers.member.node_id} has become slow; retry")
         return task.result()

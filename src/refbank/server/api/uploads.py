@@ -37,14 +37,13 @@ from refbank.server.api.requests import (
     read_body,
     send_continue,
 )
-from refbank.server.api.routes import CONTRIBUTORS, NODES, PART_TYPE, Endpoint
+from refbank.server.api.routes import CONTRIBUTORS, NODES, PART_TYPE, PIECES_PATH, Endpoint
 from refbank.server.api.slow_nodes import list_usable_holders
 from refbank.server.api.staged_uploads import StagedUploads, UploadKey
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
 
 MAX_UPLOAD_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
-PIECES_PATH = PART_TYPE + "/upload-pieces"
 QUEUED_PATHS = (PART_TYPE + "/contributions", PART_TYPE + "/admission")
 _STAGED_PATH = "/internal/staged-upload"
 _STALL_SECONDS = 60.0  # A piece holds no memory, so it needs no minimum rate.

@@ -34,7 +34,8 @@ class Downloader:
     def __init__(
         self, transport: Transport, is_congested: Callable[[], bool] = lambda: False
     ) -> None:
-        self.transport, self._turns = transport, TransferTurns(is_congested)
+        self.transport = transport
+        self._turns, self._small_turns = TransferTurns(is_congested), TransferTurns(is_congested)
         # Deltas have their own workers, so that a publication does not wait for others' bases.
         # So has each source URL, so that it does not wait for a node with a slow link.
         self._delta_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
@@ -52,9 +53,16 @@ class Downloader:
         """
         if self._turns.is_congested():
             with contextlib.suppress(BlobTooLargeError):
-                return await write_blob(
-                    self.transport, urls, path, directory, digest, self.rates, MAX_SMALL_BLOB_BYTES
-                )
+                async with self._small_turns.take_turn():
+                    return await write_blob(
+                        self.transport,
+                        urls,
+                        path,
+                        directory,
+                        digest,
+                        self.rates,
+                        MAX_SMALL_BLOB_BYTES,
+                    )
         async with self._turns.take_turn():
             return await self._download_any_size(urls, path, directory, digest, is_cache)
 

@@ -1,4 +1,4 @@
-"""Lets a node with a congested link run its large transfers one at a time.
+"""Lets a node with a congested link run its transfers one at a time.
 
 Dozens of connections would overflow the link's queue, so that heartbeats, etcd's messages and
 clients' requests are lost. The group does not wait for such a node, so no version gets later.
@@ -12,12 +12,12 @@ from collections.abc import AsyncIterator, Callable
 
 from refbank.server.concurrency import Signal
 
-MAX_SMALL_BLOB_BYTES = 2**17  # Manifests and ledger chunks never wait.
+MAX_SMALL_BLOB_BYTES = 2**17  # Manifests and ledger chunks wait for no large blob.
 _POLL_SECONDS = 0.5
 
 
 class TransferTurns:
-    """The large transfers in one direction."""
+    """The transfers of one kind."""
 
     def __init__(self, is_congested: Callable[[], bool]) -> None:
         self.is_congested = is_congested

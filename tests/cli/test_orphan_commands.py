@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from refbank.banks.store import PartTypeStore
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import EntryCopies, read_all_copies
 from refbank.server.ledger.tail import get_contribution_id
@@ -165,12 +166,12 @@ def test_a_returning_node_repeats_exactly_the_lost_removals(cli, cluster, create
     cli.read_text("verify", "door")
 
 
-def lose_part_type(cli, cluster, rows):
+def lose_part_type(cli, cluster, rows, **options):
     """Return the receipt of a lost part type's contribution, which the stopped node-2 holds."""
     client = cluster.create_client()
     wait_until(lambda: all(node.admitted for node in client.get_status().nodes[:3]), **LIMIT)
     cluster.stop_node(0)
-    client.create_part_type("hood", 16, 1000, **LIMIT)
+    client.create_part_type("hood", 16, 1000, **options, **LIMIT)
     receipt = client.submit_contribution("hood", rows, station_id="s", sequence=0, **UPLOAD)
     client.wait_until_published(receipt, **LIMIT)
     recover_from_first_node(cli, cluster)
@@ -219,6 +220,25 @@ def test_deleting_a_recreated_part_type_keeps_the_orphans(
     assert [record.receipt for record in client.list_contributions("hood")] == [receipt]
     assert len(client.export_vector_ids("hood", version)) == 10
     assert client.list_orphans() == []
+
+
+def test_a_lost_id_of_release_0_5_does_not_follow_the_new_part_type_of_its_name(
+    cli, cluster, create_rows
+):
+    receipt = lose_part_type(cli, cluster, create_rows(10, 0), is_restored=True, restored_id="hood")
+    client, directory = cluster.create_client(), cluster.get_data_directory(2) / "part-types/hood"
+    client.create_part_type("hood", 16, 1000, **LIMIT)
+    own = client.submit_contribution(
+        "hood", create_rows(10, 1), station_id="t", sequence=0, **UPLOAD
+    )
+    client.wait_until_published(own, **LIMIT)
+    cluster.start_node(2)
+    wait_until_listed(client, [receipt.contribution_id])
+    assert PartTypeStore(directory).history.get_head() is None
+    wait_until(lambda: cli.run_command("orphans", "restore", "hood").exit_code == 0, **LIMIT)
+    client.wait_until_published(receipt, **LIMIT)
+    assert [record.receipt for record in client.list_contributions("hood")] == [own, receipt]
+    wait_until_listed(client, [])
 
 
 def test_a_spare_replaces_only_a_node_without_orphans(cluster, orphan_ids):

@@ -6,6 +6,7 @@ import urllib.error
 import urllib.request
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -118,11 +119,12 @@ def test_generations_whose_access_a_deletion_ends(ends_credentials, current_gene
     ] == expected
 
 
-def test_a_token_for_a_lost_first_part_type_does_not_reach_the_second(tmp_path):
+@pytest.mark.parametrize("id_digits", [(), ("0123abcd",)])
+def test_a_token_for_a_lost_first_part_type_does_not_reach_the_second(tmp_path, id_digits):
     """A restore lacks the first one, and the second is created again with its ID."""
     catalog, credential = (
         Catalog(tmp_path / "catalog", ()),
-        create_credential("station", "s", ["a"]),
+        msgspec.structs.replace(create_credential("station", "s", ["a"]), id_digits=id_digits),
     )
     catalog.part_types["a"] = SimpleNamespace(name="a", part_type_id=create_part_type_id("a", 2))
     assert catalog.limit_credential(credential).part_types == ()

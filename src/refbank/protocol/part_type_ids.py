@@ -95,6 +95,15 @@ def is_lost_id(part_type: PartType, part_type_id: str) -> bool:
     return part_type_id != current_id and not is_earlier
 
 
+def is_absent_id(
+    part_type_id: str, current: PartType | None, tombstones: Sequence[Tombstone]
+) -> bool:
+    """Return whether a name's `current` part type and `tombstones` leave the ID's fate open."""
+    if current is not None and not is_lost_id(current, part_type_id):
+        return False
+    return all(item.part_type_id != part_type_id for item in tombstones)
+
+
 def create_replacement_error(part_type: PartType, part_type_id: str | None) -> NotFoundError:
     name, current_id = part_type.name, part_type.part_type_id
     if part_type_id is None:
@@ -152,8 +161,7 @@ def is_issued_for_unknown(
     """Return whether the catalog lacks the credential's part type: it lags, or has lost that."""
     generation, part_type_id = get_issued_identity(credential, name)
     if part_type_id is not None:
-        is_current = current is not None and current.part_type_id == part_type_id
-        return not is_current and all(item.part_type_id != part_type_id for item in tombstones)
+        return is_absent_id(part_type_id, current, tombstones)
     if generation == 1:
         return False
     if current is not None:
@@ -173,7 +181,7 @@ def is_access_ended(
         return False
     issued, part_type_id = get_issued_identity(credential, name)
     if part_type_id is not None and all(item.part_type_id != part_type_id for item in tombstones):
-        return False
+        return current is not None and issued < parse_generation(name, current.part_type_id)
     stop = (
         parse_generation(name, current.part_type_id)
         if current

@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 
 from refbank.protocol.messages import PartType, Problem
-from refbank.protocol.part_type_ids import get_part_type_name
+from refbank.protocol.part_type_ids import get_part_type_name, is_absent_id
 from refbank.server.cluster.catalog import Catalog
 
 _RETENTION_SECONDS = 7200.0  # A station repeats its request in each sync, usually every hour.
@@ -36,9 +36,10 @@ class LostPartTypes:
         self._requests: dict[str, tuple[float, PartType | None]] = {}
 
     def _is_lost(self, part_type_id: str) -> bool:
-        current = self._catalog.part_types.get(get_part_type_name(part_type_id))
-        is_current = current is not None and current.part_type_id == part_type_id
-        return not is_current and part_type_id not in self._catalog.tombstones
+        catalog, name = self._catalog, get_part_type_name(part_type_id)
+        return is_absent_id(
+            part_type_id, catalog.part_types.get(name), catalog.list_tombstones(name)
+        )
 
     def record_request(self, part_type_id: str, lost: PartType | None = None) -> None:
         """`lost` is the part type as a station's head describes it."""

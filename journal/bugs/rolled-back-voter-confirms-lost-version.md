@@ -23,3 +23,8 @@ local path nor the routes of the scoring-only node.
 **Tests.** `test_reply_does_not_confirm_a_catalog_that_is_ahead`,
 `test_head_of_a_rolled_back_quorum_does_not_confirm_a_lost_version`,
 `test_route_confirms_no_version_between_a_rollback_and_its_recovery`.
+
+**A station's start.** A station that opened after the rollback gave the client its stored floor as if
+it had just seen that version. A confirmation from 2 s earlier then looked older than the floor, and
+counted. A floor from a disk is now marked as such: no lower head confirms it, whatever the times
+(`test_head_below_a_stored_floor_confirms_nothing`). Shown on the scorer alone, not on processes.

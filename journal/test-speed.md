@@ -10,7 +10,7 @@ tests. Other work shared the machine.
 
 - **Wrong guess: the workers only wait.** The load average reached 159. OpenBLAS starts one thread
   for each core in every process, and they spin. One worker used 10 cores, and three tests of
-  `test_separators.py` took 136 to 305 s each; with two BLAS threads, they need 7 to 13 CPU-seconds.
+  `test_separators.py` took 136 to 305 s each; with two BLAS threads, none needs over 13 CPU-seconds.
 - The campaigns took 47 worker-minutes, and the restore, recovery and rollback tests about 100. Those
   waited 25 s after each cold start.
 - Each worker checked the kernel cache in two new processes of over a second, under one lock.
@@ -39,7 +39,7 @@ tests. Other work shared the machine.
 - **Rejected: a fork server for nodes.** It would save the imports, but the tests would no longer start
   the process that users start.
 
-| Test | 0.5.0, busy machine | Scaled |
+| Test, one run each | 0.5.0, on a busier machine | Scaled |
 | --- | --- | --- |
 | A running station stops publishing: etcd; SQLite | 138; 105 s | 59; 47 s |
 | A station opens after its number was reused | 90 s | 28 s |

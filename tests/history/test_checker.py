@@ -399,6 +399,13 @@ def test_excluded_rows(cluster, count):
     cluster.assert_caught("P3", "wrong distances")
 
 
+def test_score_without_removed_rows_may_name_any_row_at_its_true_distance(cluster):
+    score = cluster.score_patches(row_slice=slice(1), without_removed_rows=True)
+    assert check_history(cluster.events).violations == []
+    cluster.replace_event(score, distances=pack_array(unpack_array(score.distances) * 0.999))
+    cluster.assert_caught("P3", "wrong distances")
+
+
 def test_top_count_that_omits_the_maximum(cluster):
     score = cluster.score_patches(top_count=2 * ROW_COUNT - 1)
     distances = unpack_array(score.distances)

@@ -144,6 +144,7 @@ class Score(_Event, frozen=True, kw_only=True):
     requested_version: int | None = None
     top_count: int | None = None
     excluded_ids: bytes | None = None  # for each patch, the one or two vector IDs that it ignores
+    without_removed_rows: bool = False  # The removal guard asks for any remaining row that is near.
 
 
 class Verdict(_Event, frozen=True, kw_only=True):

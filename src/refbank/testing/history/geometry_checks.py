@@ -45,7 +45,19 @@ def check_scores(scores: Sequence[Score], bank: Bank) -> Iterator[Violation]:
     )
     blocks = np.split(distances, np.cumsum(patch_counts)[:-1])
     for score, expected in zip(scores, blocks, strict=True):
+        if score.without_removed_rows:
+            expected = _compute_named_row_distances(score, bank)
         yield from _check_score(score, bank, expected)
+
+
+def _compute_named_row_distances(score: Score, bank: Bank) -> NDArray[np.float64]:
+    """The history does not say which removals the scorer knew; the verdicts' checks cover that."""
+    assert score.vector_ids is not None
+    row_indices = bank.find_row_indices(unpack_array(score.vector_ids))
+    is_named, distances = row_indices >= 0, np.full(len(row_indices), np.inf)
+    rows = bank.rows[row_indices[is_named]].astype(np.float64)
+    distances[is_named] = np.linalg.norm(rows - unpack_array(score.patches)[is_named], axis=1)
+    return distances
 
 
 def _check_score(score: Score, bank: Bank, expected: NDArray[np.float64]) -> Iterator[Violation]:

@@ -213,6 +213,7 @@ class RecordingClient(Client):
                 requested_version=options.get("version"),
                 top_count=options.get("top_count"),
                 excluded_ids=None if excluded_ids is None else pack_array(np.ravel(excluded_ids)),
+                without_removed_rows=options.get("without_removed_rows", False),
             )
         )
         return result

@@ -22,8 +22,9 @@ tests. Other work shared the machine.
 
 - **Scheduling** (`tests/plugins/scheduling.py`). One worker for each core, and at least 4. Only tests
   that share a module's fixture are grouped, up to 60 s a group, and the longest group starts first.
-  Tests that keep their clients busy share one group for each 1.5 cores, so that four campaigns
-  never run on two cores. Work stealing needs no recorded durations, but cannot keep a cluster's
+  Tests that keep their clients busy share one group for each 2.5 cores, so that four campaigns
+  never run on two cores. With 1.5, all of them started together on 32 cores, and left no core
+  for the other workers. Work stealing needs no recorded durations, but cannot keep a cluster's
   tests together, and still starts long tests late.
 - **One scale for timers** (`refbank/timers.py`), at 0.1 in tests. It is an environment variable, since
   the stations in a test's process, its nodes and its commands must agree: a short cold-start wait

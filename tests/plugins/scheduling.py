@@ -17,7 +17,7 @@ DURATIONS_PATH = Path(__file__).with_name("durations.json")
 WORKER_MEMORY_BYTES = 2 * 2**30  # with its clusters
 MIN_WORKER_COUNT = 4  # Most cluster tests wait, so this many fit on 2 cores.
 # A campaign or an upgrade keeps its clients busy throughout, so fewer of them run at once.
-CORES_PER_LOAD_TEST = 1.5
+CORES_PER_LOAD_TEST = 2.5
 MAX_GROUP_SECONDS = 60.0  # A longer module sets up its fixtures on several workers.
 MIN_RECORDED_SECONDS = 2.0
 SHORT_TEST_SECONDS = 0.3  # assumed for a test below that

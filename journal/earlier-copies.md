@@ -33,5 +33,5 @@ copies, with noise in units of the defect's distance to the bank.
 
 Of four copies, the first list often has three, and the last appears after their removal. On ResNet-50 features of the
 magnetic tiles, against 60 images, four removals of good images listed nothing. Of 15 defective images, a second image with
-noise of 0.5 gray levels was listed for 11, and with 2 gray levels for 7. The four that were missed both times scored 3.8
+noise of 0.5 gray levels was listed for 11, and with 2 gray levels for 6. The four that were missed both times scored 3.8
 to 5.1, within the range of good parts (4.3 to 6.2). Real second exposures were not measured.

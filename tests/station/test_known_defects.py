@@ -18,13 +18,18 @@ class Scene:
     def __init__(self, line):
         line.create_part_type(capacity=2000)
         line.publish_vectors(line.sample_patches(300))
-        self.line, self.normal = line, line.export_bank()[:20]
+        self.line, self._first_rows = line, line.export_bank()
+        self.normal = self._first_rows[:20]
         self.defect = self.create_defect(0.5)
 
     def create_defect(self, distance, patch_count=1):
         defect = self.line.sample_patches(20)
         defect[:patch_count, 2] = distance
         return defect
+
+    def list_covered_parts(self):
+        """Return nine different parts that score 0. The second is `normal`."""
+        return list(np.roll(self._first_rows[:180], 20, axis=0).reshape(9, 20, -1))
 
     def open_station(self):
         station = self.line.open_station()
@@ -177,7 +182,7 @@ def test_a_row_that_is_only_nearer_is_not_named_after_the_threshold_rose(scene, 
     normal_patch[0, 2] = 0.01
     scene.submit_vectors(station, normal_patch)
     for distance in (0.495, 0.6):  # below and above the defect's score at its registration
-        parts = [scene.normal.copy() for _ in range(9)]
+        parts = scene.list_covered_parts()
         parts[0][0, 2] += distance
         station.calibrate_threshold(parts, 0.1, exclude_outliers=False)
         assert "review the recent contributions" in station.inspect_part(scene.normal).reason
@@ -201,7 +206,7 @@ def test_an_override_after_a_risen_threshold_ends_on_a_skipped_version(scene, li
     nearer_row = scene.defect[:1].copy()
     nearer_row[0, 2] = 0.2
     receipt = scene.submit_vectors(station, nearer_row)
-    parts = [scene.normal.copy() for _ in range(9)]
+    parts = scene.list_covered_parts()
     parts[0][0, 3] += 0.4  # The defect scores 0.3 with `nearer_row`, and 0.5 without it.
     station.calibrate_threshold(parts, 0.1, exclude_outliers=False)
     assert "review the recent contributions" in station.inspect_part(scene.normal).reason

@@ -18,7 +18,7 @@ from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.replicas import Replicas
 from refbank.station import components
-from refbank.station.inspection import scoring_paths
+from refbank.station.inspection import removal_tracker, scoring_paths, unlisted_retractions
 from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
 from refbank.station.replica import replica
 from refbank.station.replica.source import ClientSource
@@ -264,7 +264,8 @@ def test_a_head_whose_list_no_node_sends_stops_all_passes(line, monkeypatch):
         assert station.inspect_part(line.defect).outcome == "not_inspected"
 
 
-def test_without_a_list_a_replica_below_a_retraction_passes_nothing(line, monkeypatch):
+@pytest.mark.parametrize("scoring", ["local", "auto"])
+def test_without_a_list_the_nodes_check_a_replica_below_a_retraction(line, monkeypatch, scoring):
     """So it is while the cluster has a node of release 0.5.0."""
 
     def read_old_statement(head):
@@ -280,10 +281,22 @@ def test_without_a_list_a_replica_below_a_retraction_passes_nothing(line, monkey
     for module in (components, replica):
         monkeypatch.setattr(module, "read_statement", read_old_statement)
     monkeypatch.setattr(RemovedRowPoller, "poll_nodes", answer_without_list)
-    with line.open_ready_station(scoring="local") as station:
+    monkeypatch.setattr(unlisted_retractions, "_CHECK_SECONDS", 120)
+    monkeypatch.setattr(scoring_paths, "_CLUSTER_ATTEMPT_SECONDS", 120)
+    with line.open_ready_station(scoring=scoring) as station:
         with monkeypatch.context() as patch:
             patch.setattr(ClientSource, "fetch_blobs", refuse_download)
             line.retract_contribution(line.receipt)
-            wait_until(lambda: "release 0.5.0" in (station.inspect_part(line.defect).reason or ""))
+            wait_until(lambda: station._components.paths.get_status().unlisted_version)
+            verdict = station.inspect_part(line.defect, timeout_seconds=120)
+            assert verdict.outcome == ("fail" if scoring == "auto" else "not_inspected")
+            assert station.inspect_part(line.good_part, timeout_seconds=120).outcome == "pass"
+            if scoring == "local":
+                patch.setattr(removal_tracker, "_UNLISTED_GRACE_SECONDS", 0.0)
+                line.publish_vectors(line.sample_patches(1))
+                line.retract_contribution(
+                    line.client.list_contributions(line.part_type)[-1].receipt
+                )
+                wait_until(lambda: "0.5.0" in (station.inspect_part(line.good_part).reason or ""))
         wait_until(lambda: station.inspect_part(line.defect).outcome == "fail")
-        assert station.inspect_part(line.good_part).outcome == "pass"
+        wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")

@@ -31,6 +31,7 @@ from refbank.station.inspection.opening_check import OpeningCheck
 from refbank.station.inspection.removal_guard import check_removed_rows
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
+from refbank.station.inspection.unlisted_retractions import check_unlisted_retraction
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ScoringPath
 from refbank.station.results import Verdict
@@ -134,7 +135,7 @@ class Inspector:
         if reason := self.removals.describe_missing_list(version, wait_seconds):
             return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
         if (removed_ids := self.removals.get_removed_ids(version)) is None:
-            return verdict
+            return check_unlisted_retraction(verdict, part, bank, self.paths, options)
         may_hold = functools.partial(self.paths.may_hold_removed_rows, path, version)
         return check_removed_rows(verdict, part, removed_ids, bank, options, may_hold)
 

@@ -37,6 +37,9 @@ _MIN_POLL_INTERVAL_SECONDS = 0.25  # Removals in quick succession share a respon
 _RETRY_SECONDS = 1.0
 # A head may arrive a moment before its list. Parts pass meanwhile, and then wait for the list.
 _GRACE_SECONDS, _WAIT_SECONDS = 1.0, 5.0
+# While the cluster has a node of release 0.5.0, no list arrives, and the replica must load the
+# removal's version instead. See unlisted_retractions.py for the time until then.
+_UNLISTED_GRACE_SECONDS = 900.0
 _MAX_REQUIREMENT_COUNT = 16
 
 logger = logging.getLogger(__name__)
@@ -66,6 +69,7 @@ class RemovalTracker:
         own = self._rows.position
         self._epoch = own.epoch if own else None  # of the last head
         self._polled_owner: tuple[str | None, str] | None = None  # of the last completed poll
+        self._judged_version = 0  # of a recent part
         self._poll_error = "no node has answered yet"
         self._is_dirty = self._is_writing = self._is_closed = False
         self._polling: concurrent.futures.Future[None] | None = None
@@ -116,6 +120,7 @@ class RemovalTracker:
 
     def describe_missing_list(self, version: int, timeout_seconds: float) -> str | None:
         """Return why no part may pass on `version`, after a wait for a list that is on its way."""
+        self._judged_version = version
         if (missing := self._find_missing_list(version)) is not None:
             with self._changed:
                 self._changed.wait_for(
@@ -157,14 +162,22 @@ class RemovalTracker:
         """Take a verified head. Never waits for the network or the disk."""
         position = RemovalPosition.from_head(head)
         grace_seconds = _GRACE_SECONDS if self._polled_owner == self._get_owner_ids() else 0.0
-        if position.epoch is None:  # No list will arrive.
-            grace_seconds = -_WAIT_SECONDS
+        if position.epoch is None:
+            grace_seconds = _UNLISTED_GRACE_SECONDS
         with self._changed:
             if not self._is_own_head(head):
                 return
             own, self._epoch = self._get_rows().position, position.epoch
-            required = {p: at for p, at in self._required.items() if p.lineage == position.lineage}
-            if not position.is_reached_by(own) and position not in required:
+            required = {
+                p: at
+                for p, at in self._required.items()
+                if p.lineage == position.lineage
+                and (p.epoch is not None or p.retracted_version > self._judged_version)
+            }
+            is_applied = position.epoch is None and position.is_reached_by(
+                own, self._judged_version
+            )
+            if not (is_applied or position.is_reached_by(own) or position in required):
                 if len(required) >= _MAX_REQUIREMENT_COUNT:
                     required.popitem()
                 required[position] = time.monotonic() + grace_seconds

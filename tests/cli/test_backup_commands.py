@@ -18,7 +18,9 @@ from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
+from refbank.testing.backup_follower import run_backup_follower
 from refbank.testing.directories import find_part_type_directory
+from refbank.testing.waiting import wait_until
 
 
 @pytest.fixture
@@ -71,12 +73,11 @@ def test_restore_keeps_revocations_if_the_certificate_has_crlf(cli, old_cluster,
                 cluster.create_client(issued.token).list_credentials()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no copy of it survives")
 def test_restore_with_the_old_keys_keeps_a_later_revocation(cli, old_cluster):
     client = old_cluster.create_client()
     issued = client.create_credential("admin", "alice")
-    cli.read_text("backup", "backup")
-    client.revoke_credential(issued.credential.credential_id)
+    with run_backup_follower("backup", old_cluster.client_config_path):
+        wait_until(lambda: client.revoke_credential(issued.credential.credential_id).is_backed_up)
     old_cluster.close()
     with LocalCluster("new") as cluster:
         cli.read_text("restore", "backup", "--keep-credentials", "-c", cluster.client_config_path)

@@ -1,5 +1,6 @@
 """`refbank backup --follow` as a process of its own, beside real nodes."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -8,12 +9,13 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
-from unittest.mock import Mock
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
 
-from refbank import Station, errors
+from refbank import AsyncClient, Client, Station, errors
 from refbank.banks.backup import (
     list_entry_blobs,
     open_backup_blobs,
@@ -25,7 +27,10 @@ from refbank.banks.store import read_manifest
 from refbank.cli import backup_pass
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.connection import Connection
+from refbank.protocol.messages import Credential
 from refbank.protocol.withdrawals import RowSelection
+from refbank.server.api.backups import add_backup_state
+from refbank.server.api.requests import create_json_response
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -202,8 +207,53 @@ def test_a_decision_that_no_backup_has_is_reported(
     assert list_backup_problems(client) == {}
     assert "is backed up" in cli.run_command("review", "reject", "door", held_id).error_output
     cluster.close()
-    with restore_backup(cli, monkeypatch):
+    with restore_backup(cli, monkeypatch) as restored:
         assert "rejected" in cli.read_error(*contribute)
+        client = restored.create_client()
+        assert list_backup_problems(client) == {}
+        assert client.retract_contribution("door", ids[3], reason="r").is_backed_up is False
+        assert set(list_backup_problems(client)) == {("decisions_not_backed_up", "door")}
+
+
+def test_a_reply_arrives_within_its_timeout_while_the_follower_is_silent(monkeypatch):
+    async def send_request(connection, method, path, timeout_seconds, headers):
+        request = SimpleNamespace(headers=headers, match_info={"credential_id": "c"})
+        response = create_json_response(Credential(credential_id="c", role="reader", subject="a"))
+        return (await add_backup_state(node, request, response)).body
+
+    async def revoke_credential():
+        async with AsyncClient(["http://127.0.0.1:1"], "") as client:
+            return await client.revoke_credential("c", timeout_seconds=3)
+
+    node = SimpleNamespace(backups=AsyncMock(**{"wait_until_backed_up.return_value": False}))
+    monkeypatch.setattr(Connection, "request_bytes", send_request)
+    assert asyncio.run(revoke_credential()).is_backed_up is False
+    node.backups.wait_until_backed_up.assert_awaited_once_with("c", 1.5)
+
+
+@pytest.mark.parametrize("call_name", ["begin_backup", "confirm_backup"])
+def test_a_single_run_copies_a_cluster_that_cannot_record_it(
+    cli, cluster, publish_rows, monkeypatch, call_name
+):
+    publish_rows(cluster.create_client(), "door", 1)
+    monkeypatch.setattr(Client, call_name, Mock(side_effect=errors.UnavailableError("disk full")))
+    assert cli.read_json("backup", BACKUP)["entries"][0]["version"] == 1
+
+
+def test_a_recovery_keeps_the_decisions_that_no_backup_has(cli, cluster, publish_rows):
+    client = cluster.create_client()
+    ids = [publish_rows(client, "door", seed) for seed in (1, 2)]
+    cli.read_text("backup", BACKUP)
+    client.retract_contribution("door", ids[0], reason="r")
+    cluster.stop_node(0)
+    cli.read_text("cluster", "recover", "--yes", "--config", cluster.get_config_path(0))
+    cluster.start_node(0)
+    assert (
+        ids[0]
+        in wait_until(lambda: list_backup_problems(client))["decisions_not_backed_up", "door"]
+    )
+    cli.read_text("backup", BACKUP)
+    assert list_backup_problems(client) == {}
 
 
 def test_a_station_learns_whether_a_backup_has_its_withdrawal(
@@ -294,6 +344,9 @@ def test_a_follower_shares_its_directory_and_follows_the_restored_cluster(
     assert "another follower" in start_follower(cluster, False).communicate()[1]
     publish_rows(client, "door", 2)
     cli.read_text("backup", BACKUP, "--verify")
+    with monkeypatch.context() as patch:
+        patch.setattr("os.geteuid", lambda: BACKUP.stat().st_uid + 1)
+        assert "run the command as that user" in cli.read_error("backup", BACKUP)
     cluster.close()
     with restore_backup(cli, monkeypatch) as restored:
         client = restored.create_client()

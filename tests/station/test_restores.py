@@ -21,6 +21,7 @@ from refbank.station import head_tracker
 from refbank.station.inspection import inspector
 from refbank.station.replica.source import ClientSource
 from refbank.testing import LocalCluster
+from refbank.testing.backup_follower import run_backup_follower
 from refbank.testing.faults.identity_faults import reinstall_storage_nodes
 
 
@@ -41,6 +42,14 @@ class Clusters:
         arguments = [name, self._line.directory / backup_name, *arguments]
         options = ["--config", self._cluster.client_config_path]
         subprocess.run([sys.executable, "-m", "refbank", *arguments, *options], check=True)
+
+    @contextlib.contextmanager
+    def follow_backup(self, backup_name):
+        """Kill the follower as soon as the block's removals are reported as backed up."""
+        line = self._line
+        with run_backup_follower(line.directory / backup_name, self._cluster.client_config_path):
+            yield
+            line.wait_until(lambda: line.client.wait_until_backed_up(line.part_type))
 
     def restore_backup(self, backup_name, has_old_disk=False):
         options = ["--old-data-directory", self._cluster.get_data_directory(0)] * has_old_disk
@@ -592,11 +601,6 @@ def test_a_station_that_met_a_deletion_resends_to_a_restored_part_type_without_a
     assert clusters.sync_station()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the rejected upload is acknowledged"),
-    reason="releases before 0.5.0 do not mark the resend of a held upload",
-)
 def test_an_unmarked_resend_of_a_rejected_upload_is_refused_after_a_restore(
     clientless_line, clusters
 ):
@@ -607,11 +611,11 @@ def test_an_unmarked_resend_of_a_rejected_upload_is_refused_after_a_restore(
             )
 
     line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
-    clusters.run_command("backup", "backup")
-    line.retract_contribution(import_vectors(line, defect))
-    submit_defect()
-    (held,) = line.client.list_held_contributions(line.part_type)
-    line.client.reject_contribution(line.part_type, held.contribution_id)
+    with clusters.follow_backup("backup"):
+        line.retract_contribution(import_vectors(line, defect))
+        submit_defect()
+        (held,) = line.client.list_held_contributions(line.part_type)
+        line.client.reject_contribution(line.part_type, held.contribution_id)
     clusters.restore_backup("backup")
     assert submit_defect() is None, "the rejected upload is acknowledged"
 
@@ -676,15 +680,10 @@ def test_a_plant_node_repeats_a_lost_retraction(clientless_line, tmp_path):
             line.wait_until(lambda: line.compute_distances(defect)[0] > 2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="no station, scoring-only node or old disk has a copy of the retraction",
-)
 def test_a_retraction_that_no_station_has_seen_survives_a_restore(clientless_line, clusters):
     line, defect = clientless_line, clientless_line.sample_patches(1, offset=3)
-    clusters.run_command("backup", "backup")
-    line.retract_contribution(*clusters.sync_station(patches=defect))
+    with clusters.follow_backup("backup"):
+        line.retract_contribution(*clusters.sync_station(patches=defect))
     clusters.restore_backup("backup")
     clusters.sync_station()
     assert line.compute_distances(defect) > 2

@@ -11,13 +11,14 @@ from typing import Annotated
 
 import typer
 
-from refbank.banks.backup import BackupIndex, lock_backup
+from refbank.banks.backup import INDEX_NAME, BackupIndex, lock_backup
 from refbank.banks.backup_decisions import has_follower
 from refbank.cli.backup_follower import follow_cluster
 from refbank.cli.backup_pass import BackupPass
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import print_json, print_table
 from refbank.errors import ConflictError, InvalidInputError
+from refbank.system.files import check_file_owner
 
 _LOCK_POLL_SECONDS = 0.2
 
@@ -30,7 +31,8 @@ def wait_for_lock(directory: Path, *, is_shared: bool = False) -> Iterator[None]
     with contextlib.ExitStack() as stack:
         is_waiting = False
         while True:
-            is_followed = has_follower(directory)
+            if (is_followed := has_follower(directory)) and not is_shared:
+                check_file_owner(directory / INDEX_NAME)  # The follower must read the new files.
             try:
                 stack.enter_context(lock_backup(directory, is_shared=is_shared))
                 break

@@ -61,8 +61,8 @@ class _Follower:
         pause_seconds = max(_MIN_PAUSE_SECONDS, _PAUSE_SECONDS_PER_PART_TYPE * len(index.entries))
         self._next_pass_at = time.monotonic() + (pause_seconds if view.registration_id else 0)
         if view.registration_id and not self._is_announced:
-            print(f"Following cluster {view.cluster_id} into {self._directory}", flush=True)
             self._is_announced = True
+            print(f"Following cluster {view.cluster_id} into {self._directory}", flush=True)
 
     def run_step(self) -> None:
         view = self.copier.view

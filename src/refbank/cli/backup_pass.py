@@ -362,9 +362,7 @@ class BackupPass:
         trigger_failpoint("backup-after-index")
         delete_decision_files(paths)
         if position is not None:
-            client.confirm_backup(
-                BackupConfirmation(position=position, follower_id=self.follower_id)
-            )
+            self._confirm_backup(position)
         for cleanup in cleanups:
             cleanup()
         if self.verify:
@@ -374,11 +372,23 @@ class BackupPass:
     def _begin_backup(self) -> StorePosition | None:
         """Return None if the pass has nothing to confirm."""
         try:
-            return self.client.begin_backup() if self.compares_all else None
-        except (ConflictError, NotFoundError):  # A node of release 0.5.0 tracks no decisions.
+            if self.compares_all:
+                return self.client.begin_backup()
+        except (ConflictError, NotFoundError, UnavailableError):
+            # A single run also copies nodes of release 0.5.0, and a cluster that cannot write.
             if self.follower_id:
                 raise
-            return None
+        return None
+
+    def _confirm_backup(self, position: StorePosition) -> None:
+        confirmation = BackupConfirmation(position=position, follower_id=self.follower_id)
+        try:
+            self.client.confirm_backup(confirmation)
+        except UnavailableError as error:
+            if self.follower_id:
+                raise
+            message = f"the backup is complete, but the status does not show that: {error}"
+            print(f"warning: {message}", file=sys.stderr)
 
     def update_backup(self) -> BackupIndex:
         """An interruption at any point leaves a backup that is as complete as before."""

@@ -24,6 +24,7 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
+from refbank.protocol.call_options import TIMEOUT_HEADER
 from refbank.protocol.cluster_tracker import ClusterTracker
 from refbank.protocol.credentials import (
     derive_scoring_token,
@@ -310,5 +311,7 @@ class Connection:
     async def request_json(
         self, method: str, path: str, response_type: type[T], timeout_seconds: float, **options: Any
     ) -> T:
+        # The reply to a decision waits for a backup, but must arrive within the timeout.
+        options["headers"] = {TIMEOUT_HEADER: str(timeout_seconds)} | (options.get("headers") or {})
         body = await self.request_bytes(method, path, timeout_seconds, **options)
         return msgspec.json.decode(body, type=response_type)

@@ -2,17 +2,21 @@
 
 from __future__ import annotations
 
+import contextlib
+import math
 from typing import Any, cast
 
 import msgspec
 from aiohttp import web
 
+from refbank.errors import InvalidInputError
 from refbank.protocol.backups import (
     BackupConfirmation,
     BackupStatus,
     FollowerHeartbeat,
     SubjectState,
 )
+from refbank.protocol.call_options import Extension
 from refbank.protocol.limits import validate_name
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, Endpoint
@@ -37,12 +41,20 @@ DECISION_CALLS = {
 }
 
 
+async def _wait_until_backed_up(node: Node, request: web.Request, subject: str) -> bool | None:
+    """Take at most half of the caller's timeout, since its decision already applies."""
+    timeout_seconds = math.inf
+    with contextlib.suppress(InvalidInputError):
+        timeout_seconds = Extension.decode_headers(request.headers).timeout_seconds or math.inf
+    return await node.backups.wait_until_backed_up(subject, timeout_seconds / 2)
+
+
 async def add_backup_state(
     node: Node, request: web.Request, response: web.StreamResponse
 ) -> web.StreamResponse:
     """Return the reply to a committed decision, once it is known whether a backup has it."""
     subject = request.match_info.get("part_type") or request.match_info["credential_id"]
-    if (is_backed_up := await node.backups.wait_until_backed_up(subject)) is None:
+    if (is_backed_up := await _wait_until_backed_up(node, request, subject)) is None:
         return response
     message: Any = msgspec.json.decode(cast(bytes, cast(web.Response, response).body))
     for record in message if isinstance(message, list) else [message]:
@@ -125,5 +137,5 @@ class BackupApi:
 
     async def wait_until_backed_up(self, request: web.Request) -> web.Response:
         part_type = await self._coordinator.find_part_type(request.match_info["part_type"])
-        is_backed_up = await self._backups.wait_until_backed_up(part_type.name)
+        is_backed_up = await _wait_until_backed_up(self._node, request, part_type.name)
         return create_json_response(BackupStatus(is_backed_up=is_backed_up))

@@ -92,6 +92,7 @@ class RestoreApi:
             restored = add_ancestors(identity, lineage, time.time_ns() // 10**6)
             if restored == identity or keys.FIRST_VERSION not in snapshot.records:
                 return create_json_response(identity)  # The backup is of this cluster.
+            await self._node.backups.record_restore()
             if len(ancestors := restored.ancestors) > _MAX_ANCESTOR_COUNT:
                 # The oldest one relates all the clusters in between.
                 ancestors = (*ancestors[: _MAX_ANCESTOR_COUNT - 1], ancestors[-1])

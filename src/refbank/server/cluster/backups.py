@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import secrets
 import time
 from collections import defaultdict
@@ -54,6 +55,7 @@ class Follower(msgspec.Struct, frozen=True, kw_only=True):
 
 class BackupState(msgspec.Struct, frozen=True, kw_only=True):
     has_backup: bool = False
+    is_restored: bool = False  # Its data has had a backup, which lacks every new decision.
     followers: dict[str, Follower] = {}  # by follower ID
 
     def list_registered_ids(self) -> set[str]:
@@ -101,7 +103,8 @@ def list_backup_problems(records: Mapping[str, Record], now: float) -> Iterator[
         elif error:
             yield Problem("backup_failing", location, error)
     by_subject, has_follower = defaultdict(list), bool(state.list_registered_ids())
-    for record in decode_pending_records(records).values() if state.has_backup else ():
+    is_tracked = state.has_backup or state.is_restored
+    for record in decode_pending_records(records).values() if is_tracked else ():
         is_being_copied = has_follower and abs(now - record.decision.created_at) < 1.0
         if not record.backup_ids and not is_being_copied:
             by_subject[record.decision.subject].append(record)
@@ -136,8 +139,19 @@ class Backups:
 
     async def begin_backup(self) -> StorePosition:
         """Keep the pending records from now on."""
-        await self._update_state(lambda state, _: state)
-        return _decode_store_position(await self._coordinator.transact(reads=_POSITION_KEYS))
+        snapshot = await self._coordinator.transact(reads=[*_POSITION_KEYS, keys.BACKUP_STATE])
+        if keys.BACKUP_STATE not in snapshot.records:
+            await self._update_state(lambda state, _: state)
+            snapshot = await self._coordinator.transact(reads=_POSITION_KEYS)
+        return _decode_store_position(snapshot)
+
+    async def record_restore(self) -> None:
+        """Report the decisions from now on. The earlier ones are those of the restore."""
+        await self._coordinator.transact(
+            conditions={keys.BACKUP_STATE: 0},
+            puts={keys.BACKUP_STATE: msgspec.json.encode(BackupState(is_restored=True))},
+            deletes=[keys.PENDING_DECISIONS],
+        )
 
     async def register_follower(self, follower_id: str, heartbeat: FollowerHeartbeat) -> str:
         """Return the ID of the registration, which stays while the heartbeats are in time."""
@@ -229,7 +243,9 @@ class Backups:
         if subject is None:
             await self._update_state(record_completion)
 
-    async def wait_until_backed_up(self, subject: str) -> bool | None:
+    async def wait_until_backed_up(
+        self, subject: str, max_seconds: float = math.inf
+    ) -> bool | None:
         """Return whether a backup has all decisions so far on `subject`; None if there is none.
 
         It waits only while a follower is registered, and raises nothing without a quorum.
@@ -237,11 +253,11 @@ class Backups:
         reads, is_backed_up = [keys.BACKUP_STATE, format_pending_key(subject)], False
         awaited_keys: set[str] | None = None
         with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(BACKUP_WAIT_SECONDS):
+            async with asyncio.timeout(min(BACKUP_WAIT_SECONDS, max_seconds)):
                 while True:
                     records = (await self._coordinator.transact(reads=reads)).records
                     if not (state := decode_backup_state(records)).has_backup:
-                        return None
+                        return False if state.is_restored else None
                     pending = decode_pending_records(records)
                     awaited_keys = awaited_keys or {*pending, reads[1] + _COMBINED_ID}
                     remaining = [pending[key] for key in awaited_keys & pending.keys()]

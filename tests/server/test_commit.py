@@ -1,6 +1,7 @@
 """A merger commits only a replicated draft of the whole tail, and the first commit wins."""
 
 import asyncio
+import contextlib
 
 import msgspec
 import pytest
@@ -153,6 +154,28 @@ async def test_lost_lease_is_neither_renewed_nor_released(nodes, monkeypatch):
         assert await nodes[0].read_record(LEASE_KEY) == record
     assert await nodes[0].read_record(LEASE_KEY) == record
     await cancel_tasks([renewal])
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+async def test_a_timeout_of_the_store_costs_no_draft(nodes, has_committed):
+    await (node := nodes[0]).submit_rows(1)
+    coordinator, failed_kinds = node.archive.coordinator, set()
+    transact = coordinator.transact
+
+    async def time_out_once(**arguments):
+        is_commit = HEAD_KEY in (arguments.get("puts") or ())
+        if node.after_merge.await_count == 0 or is_commit in failed_kinds:
+            return await transact(**arguments)
+        failed_kinds.add(is_commit)
+        if has_committed:
+            await transact(**arguments)
+        raise UnavailableError("timeout")
+
+    coordinator.transact = time_out_once
+    with contextlib.suppress(MergeOutdatedError):
+        await node.publish_version()
+    assert (await node.archive.read_head()).version == node.after_merge.await_count == 1
+    assert failed_kinds == {False, True}
 
 
 async def write_next_version(node, next_version):

@@ -43,6 +43,7 @@ def create_request(has_other_nodes):
     [
         (None, 3, CONTRIBUTIONS_PATH, True, False),
         ("disk", 3, CONTRIBUTIONS_PATH, False, True),
+        ("disk", 3, PART_TYPE + "/versions/{version}/manifest", False, True),
         ("disk", 2, CONTRIBUTIONS_PATH, True, False),  # The majority needs it.
         ("disk", 3, PIECES_PATH, True, False),
         ("link", 3, PIECES_PATH, True, True),

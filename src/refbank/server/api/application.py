@@ -156,8 +156,11 @@ def _create_handler(
             node.check_readiness()
             part_type = request.match_info.get("part_type")
             request[RESERVATION_KEY] = Reservation(budget, credential.credential_id, part_type)
-        if endpoint.scope != "any":
-            refuse_over_slow_link(node.peers, request, endpoint.path)
+        refuse_over_slow_link(node.peers, request, endpoint.path)
+        # Any node serves a manifest, but a slow one would first have to store it.
+        if endpoint.scope != "any" or (
+            is_ledger_path(endpoint.path) and node.peers.is_slow(node.peers.member)
+        ):
             members = await _list_members_in_scope(node, endpoint, request)
             if node.peers.member not in members:
                 members = random.sample(members, len(members))
@@ -170,8 +173,6 @@ def _create_handler(
         if endpoint.roles == NODES or endpoint.is_long_lived or endpoint.path == SHARD_SCORES_PATH:
             return await endpoint.handler(request)
         call = node.disk.watch_request(endpoint.handler(request))
-        if endpoint.scope == "any":
-            return await call
         response = await abandon_when_slow(node.peers, request, endpoint.path, call)
         if (endpoint.method, endpoint.path) in DECISION_CALLS:
             return await add_backup_state(node, request, response)

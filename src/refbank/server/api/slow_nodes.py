@@ -22,7 +22,14 @@ T = TypeVar("T")
 
 _LEDGER_PATHS = tuple(
     PART_TYPE + suffix
-    for suffix in ("/contributions", "/admission", "/retractions", "/withdrawals", "/versions/head")
+    for suffix in (
+        "/contributions",
+        "/admission",
+        "/retractions",
+        "/withdrawals",
+        "/versions/head",
+        "/versions/{version}/manifest",
+    )
 )
 _POLL_SECONDS = 1.0
 

@@ -8,8 +8,11 @@ from __future__ import annotations
 import asyncio
 import logging
 import time
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
+from refbank.concurrency import retry_with_backoff
+from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint, wait_at_failpoint
 from refbank.lateness import EXPECTED_BYTES_PER_SECOND
 from refbank.protocol.manifests import Manifest
@@ -30,7 +33,23 @@ from refbank.server.merging.resizing import Resize
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
+_TRANSACTION_TIMEOUT_SECONDS, _RETRY_DELAY_SECONDS = 30.0, 0.3
+
 logger = logging.getLogger(__name__)
+
+
+async def _retry_transaction(
+    transact: Callable[[], Awaitable[TransactionResult]],
+) -> TransactionResult:
+    """An election or a slow etcd member must not cost a draft that took minutes."""
+    deadline = time.monotonic() + _TRANSACTION_TIMEOUT_SECONDS
+
+    def select_delay(error: Exception, _: float) -> float:
+        if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
+            raise error
+        return _RETRY_DELAY_SECONDS
+
+    return await retry_with_backoff(transact, select_delay)
 
 
 class Publication:
@@ -75,10 +94,13 @@ class Publication:
 
     async def _read_snapshot(self, *, should_lock: bool = False) -> TransactionResult:
         reads, version = self._list_read_keys(), self.tracker.version
-        if should_lock:
-            snapshot = await self.lease.lock_tail(reads, may_take_lease=not self.tracker.is_late)
-        else:
-            snapshot = await self._archive.coordinator.transact(reads=reads)
+        snapshot = await _retry_transaction(
+            lambda: (
+                self.lease.lock_tail(reads, may_take_lease=not self.tracker.is_late)
+                if should_lock
+                else self._archive.coordinator.transact(reads=reads)
+            )
+        )
         is_renumbered = version not in (0, self._decode_next_version(snapshot)[1])
         if is_renumbered or not self.lease.is_merger(snapshot):
             raise MergeOutdatedError(f"the head of part_type={self._name!r} changed in the merge")
@@ -278,8 +300,12 @@ class Publication:
         )
         replicas = self._services.placement.get_replicas(self._name)
         self.is_committing = True
-        result = await self._archive.coordinator.write_catalog(
-            **vars(transaction), recipients={*self._archive.list_group(), *replicas}
+        result = (
+            await _retry_transaction(  # A repetition of a successful commit fails its conditions.
+                lambda: self._archive.coordinator.write_catalog(
+                    **vars(transaction), recipients={*self._archive.list_group(), *replicas}
+                )
+            )
         )
         self.is_committing = False
         if result.succeeded:

@@ -40,6 +40,9 @@ Stations no longer record deletions. They still read a record of 0.5.0.
   it. No problem was ever listed.
 - A lost directory whose ID is a bare name would have followed the ledger of that name's new part
   type. It now opens under a placeholder ID.
+- That was not enough. In 1 of about 6 runs under load, a returning node still had its old catalog, and
+  copied the new part type's history into the lost directory. Transactions were fenced only by a
+  tombstone, which a lost part type lacks. They now also read the name's current ID.
 
 ## Epochs
 

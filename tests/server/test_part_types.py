@@ -39,6 +39,18 @@ async def test_node_that_missed_the_deletion_writes_nothing_to_the_next_ledger(n
     assert await list_keys(nodes[2]) == []
 
 
+async def test_archive_of_a_lost_part_type_does_not_follow_the_next_ledger(nodes):
+    """A recovery has lost the part type, which leaves no tombstone."""
+    successor = msgspec.structs.replace(nodes[0].archive.part_type, part_type_id="p@1-0123abcd")
+    await nodes[2].coordinator.transact(
+        puts={keys.PART_TYPES + "p": msgspec.json.encode(successor)}
+    )
+    for call in (nodes[0].archive.read_head, lambda: nodes[0].submit_rows(1)):
+        with pytest.raises(NotFoundError, match="deleted or lost"):
+            await call()
+    assert await list_keys(nodes[2]) == []
+
+
 async def test_upload_that_outlasts_the_deletion_is_not_acknowledged(nodes):
     store_blobs = nodes[1].archive.store_blobs
 

@@ -9,27 +9,40 @@ from __future__ import annotations
 import dataclasses
 from collections.abc import Mapping, Sequence
 
+from refbank.protocol.part_type_ids import create_replacement_error
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Position, decode_tombstones
+from refbank.server.cluster.catalog import Position, decode_part_type, decode_tombstones
 from refbank.server.cluster.coordinator import Coordinator, create_deletion_error
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
 
 class FencedStore:
-    """Implements `MetadataStore`. Each call raises NotFoundError once the ID has a tombstone."""
+    """Implements `MetadataStore`. Each call raises NotFoundError once the ID has a tombstone.
 
-    def __init__(self, store: MetadataStore, name: str, part_type_id: str) -> None:
+    A recovery can lose a part type without one. So unless `accepts_lost_id`, a call also raises if
+    the name has another ID.
+    """
+
+    def __init__(
+        self, store: MetadataStore, name: str, part_type_id: str, *, accepts_lost_id: bool
+    ) -> None:
         self._store, self._name, self._part_type_id = store, name, part_type_id
         self._key = keys.TOMBSTONES + name
+        self._checked_keys = [self._key] if accepts_lost_id else [self._key, keys.PART_TYPES + name]
         self._expected: int | bytes = 0  # a value, since a recovery renumbers the revisions
 
     def _check_result(self, result: TransactionResult, reads: Sequence[str]) -> TransactionResult:
         for tombstone in decode_tombstones(result.records, self._name):
             if tombstone.part_type_id == self._part_type_id:
                 raise create_deletion_error(tombstone)
-        if keys.CATALOG in reads or self._key in reads:
+        if keys.PART_TYPES + self._name in self._checked_keys:
+            current = decode_part_type(result.records, self._name)
+            if current is not None and current.part_type_id != self._part_type_id:
+                raise create_replacement_error(current, self._part_type_id)
+        if keys.CATALOG in reads:
             return result
-        records = {key: record for key, record in result.records.items() if key != self._key}
+        added_keys = set(self._checked_keys).difference(reads)
+        records = {key: record for key, record in result.records.items() if key not in added_keys}
         return dataclasses.replace(result, records=records)
 
     async def transact(
@@ -46,7 +59,7 @@ class FencedStore:
                 conditions={**(conditions or {}), self._key: expected} if is_write else conditions,
                 puts=puts,
                 deletes=deletes,
-                reads=[*reads, self._key],
+                reads=[*reads, *self._checked_keys],
             )
             checked, record = self._check_result(result, reads), result.records.get(self._key)
             self._expected = record.value if record else 0
@@ -54,15 +67,19 @@ class FencedStore:
                 return checked
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
-        return self._check_result(await self._store.read_cached([*keys, self._key]), keys)
+        return self._check_result(await self._store.read_cached([*keys, *self._checked_keys]), keys)
 
     async def close(self) -> None:
         """The node owns the store."""
 
 
 class FencedCoordinator(Coordinator):
-    def __init__(self, parent: Coordinator, name: str, part_type_id: str) -> None:
-        store = None if parent._store is None else FencedStore(parent._store, name, part_type_id)
+    def __init__(
+        self, parent: Coordinator, name: str, part_type_id: str, *, accepts_lost_id: bool = False
+    ) -> None:
+        store: MetadataStore | None = parent._store
+        if store is not None:
+            store = FencedStore(store, name, part_type_id, accepts_lost_id=accepts_lost_id)
         super().__init__(
             parent.catalog, parent.peers, store, store_has_quorum=parent._store_has_quorum
         )

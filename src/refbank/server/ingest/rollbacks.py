@@ -200,7 +200,7 @@ class Rollbacks:
         A node ignores catalogs below its own epoch, so its higher head always needs a recovery.
         """
         name, part_type_id = statement.part_type.name, statement.part_type.part_type_id
-        coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
+        coordinator = FencedCoordinator(self._coordinator, name, part_type_id, accepts_lost_id=True)
         head = coordinator.catalog.heads.get(name)
         # The catalog of a node that does not vote outlives a rollback of all voters.
         is_voter = self._coordinator.peers.member.is_voter

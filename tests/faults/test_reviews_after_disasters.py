@@ -130,9 +130,6 @@ def test_recovery_on_a_lagging_node_keeps_the_metadata_of_a_survivor(
         for index in range(3 if survivor_state == "stopped" else 2):
             cluster.start_node(index)
         cluster.wait_until_ready()
-        if survivor_state == "stopped":
-            log_path = cluster.get_log_path(2)
-            wait_until(lambda: "deferred lost withdrawals" in log_path.read_text(), **limit)
         assert credential in client.list_credentials(**limit)
 
         held = client.list_held_contributions("door", **limit)
@@ -163,8 +160,8 @@ def test_recovery_keeps_its_own_withdrawal_that_a_newer_store_lacks(
     tmp_path, create_rows, monkeypatch
 ):
     def merge_with_diverged_store(snapshots, tombstones):
-        (own,) = snapshots
-        records = {k: r for k, r in own.records.items() if not k.startswith(keys.REVIEWS)}
+        (own,), prefixes = snapshots, (keys.REVIEWS, keys.TAILS)
+        records = {k: r for k, r in own.records.items() if not k.startswith(prefixes)}
         newer = TransactionResult(True, own.revision + 1, records)
         return surviving_stores.merge_snapshots([own, newer], tombstones)
 

@@ -8,7 +8,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -52,25 +52,22 @@ def repeat_retraction(
     return result if isinstance(result, ContributionRecord) else record
 
 
-def send_withdrawal(
-    client: Client, part_type: str, item: Withdrawal, timeout_seconds: float
-) -> None:
-    client.withdraw_rows(
-        part_type,
-        [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
-        reason=item.reason,
-        approval=item.approval,
-        timeout_seconds=timeout_seconds,
-    )
-
-
 def repeat_withdrawal(
-    client: Client, record: ContributionRecord, item: Withdrawal, timeout_seconds: float
+    client: Client,
+    part_type: str,
+    item: Withdrawal,
+    recorded: Iterable[Withdrawal],
+    timeout_seconds: float,
 ) -> None:
-    """Repeat `item` if a restore has removed it from `record`."""
-    is_recorded = set(item.row_indices).issubset(record.list_withdrawn_rows())
-    if not is_recorded and record.retracted_version is None:
-        send_withdrawal(client, record.receipt.part_type, item, timeout_seconds)
+    """Send `item` unless its upload's `recorded` withdrawals have all of its rows."""
+    if set(item.row_indices).difference(*(other.row_indices for other in recorded)):
+        client.withdraw_rows(
+            part_type,
+            [RowSelection(contribution_id=item.contribution_id, row_indices=item.row_indices)],
+            reason=item.reason,
+            approval=item.approval,
+            timeout_seconds=timeout_seconds,
+        )
 
 
 class RetractionLog:
@@ -133,10 +130,13 @@ class RetractionLog:
         ):
             if record.retraction is None and record.receipt.digest in self.digests:
                 repeat_retraction(self._client, record, timeout_seconds)
-            for item in self.withdrawals.get(record.receipt.digest, ()):
+            items = () if record.retracted_version else self.withdrawals.get(record.receipt.digest)
+            for item in items or ():
                 # Each sync repeats a refused one, and reports the error.
                 with contextlib.suppress(InvalidInputError):
-                    repeat_withdrawal(self._client, record, item, timeout_seconds)
+                    repeat_withdrawal(
+                        self._client, self._part_type, item, record.withdrawals, timeout_seconds
+                    )
         self._store_state(msgspec.structs.replace(self._state, version=0))
 
     def find_removal_version(self, timeout_seconds: float) -> float:

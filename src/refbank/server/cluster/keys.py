@@ -131,7 +131,6 @@ def list_prefixes_except_retractions(part_type: str) -> list[str]:
     return [
         format_contribution_key(part_type, ""),
         format_withdrawal_prefix(part_type),
-        format_removal_prefix(part_type),
         format_staged_prefix(part_type),
         f"{format_tail_prefix(part_type)}sequences/",
     ]

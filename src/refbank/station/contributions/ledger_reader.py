@@ -7,7 +7,8 @@ import numpy as np
 from refbank.errors import ContributionRejectedError, HeldForReviewError, ReviewError
 from refbank.protocol.ledger import ContributionRecord, Withdrawal, compute_contribution_id
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.origins import Approval
+from refbank.protocol.origins import Approval, Origins
+from refbank.protocol.removals import UploadRows
 from refbank.protocol.reviews import ReviewedUpload, StationReviews
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import VectorIds
@@ -40,6 +41,12 @@ class StationLedger:
 
     def compute_id(self, digest: str) -> str:
         return compute_contribution_id(self._part_type, self._station_id, digest)
+
+    def describe_upload(self, digest: str, origins: Origins) -> UploadRows:
+        count = sum(len(item.row_indices) for item in origins.approvals)
+        return UploadRows(
+            self.compute_id(digest), count, self._part_type, self._station_id, origins
+        )
 
     def is_stored(self, digest: str) -> bool:
         """Return whether the upload is acknowledged or held."""

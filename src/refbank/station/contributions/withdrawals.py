@@ -22,16 +22,17 @@ from refbank.errors import (
 )
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Withdrawal
+from refbank.protocol.removals import resolve_removals, select_withdrawals, unite_removals
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_ROW_COUNT, RowSelection, WithdrawalResult
 from refbank.station.contributions.ledger_reader import StationLedger
 from refbank.station.contributions.outbox import Fingerprints, Outbox, OutboxEntry
 from refbank.station.contributions.quarantine import Quarantine
 from refbank.station.contributions.reference_set import PatchOrigins, ReferenceSet
-from refbank.station.contributions.row_origins import read_row_origins
+from refbank.station.contributions.row_origins import create_origins, read_row_origins
 from refbank.station.contributions.untracked_contributions import ForeignContributions
 from refbank.station.database import Database
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.retraction_log import RetractionLog, repeat_withdrawal, send_withdrawal
+from refbank.station.retraction_log import RetractionLog, repeat_withdrawal
 
 _ANNOUNCED_BATCH_COUNT = 256  # The cluster lists four times as many for each station ID.
 
@@ -265,35 +266,18 @@ class BatchWithdrawals:
                 if batch_id is None or others:
                     self._record_rows(digest, item, others)
 
-    def _list_resent_withdrawals(self) -> dict[str, set[Withdrawal]]:
-        """Translate the row withdrawals of lost uploads to the subsets that were resent instead."""
-        withdrawals, resent = list_row_withdrawals(self._database), dict[str, set[Withdrawal]]()
-        entries = self._outbox.list_entries() if withdrawals else []
-        by_digest = {entry.digest: entry for entry in entries}
-        for entry in (entry for entry in entries if self._ledger.is_stored(entry.digest)):
-            for digest in withdrawals.keys() & by_digest.keys() & {*entry.superset_digests}:
-                for item in withdrawals[digest]:
-                    fingerprints, _ = self._find_rows(item, by_digest[digest])
-                    is_withdrawn = np.isin(self._read_uploaded_rows(entry)[0], fingerprints)
-                    if indices := tuple(np.flatnonzero(is_withdrawn).tolist()):
-                        translated = msgspec.structs.replace(
-                            item,
-                            contribution_id=self._ledger.compute_id(entry.digest),
-                            row_indices=indices,
-                            approval=None,
-                        )
-                        resent.setdefault(entry.digest, set()).add(translated)
+    def _list_resent_withdrawals(self) -> dict[str, tuple[Withdrawal, ...]]:
+        """Resolve those of lost uploads for their partial resends, as a cluster with both does."""
+        withdrawals, ledger, resent = list_row_withdrawals(self._database), self._ledger, {}
+        for entry in self._outbox.list_entries() if withdrawals else ():
+            items = [item for key in entry.superset_digests for item in withdrawals.get(key, ())]
+            if items and ledger.is_stored(entry.digest):
+                origins = create_origins(self._reference_set, self._outbox, entry)
+                upload = ledger.describe_upload(entry.digest, origins)
+                resent[entry.digest] = select_withdrawals(
+                    resolve_removals(unite_removals(items), upload)
+                )
         return resent
-
-    def _repeat_withdrawal(self, digest: str, item: Withdrawal) -> None:
-        """A held upload gets it too, since its approval may precede the next sync."""
-        bank = self._bank
-        if record := self._ledger.records.get(digest):
-            repeat_withdrawal(bank.client, record, item, bank.timeout_seconds)
-            return
-        deferred = self._ledger.reviews[digest].withdrawals
-        if set(item.row_indices).difference(*(other.row_indices for other in deferred)):
-            send_withdrawal(bank.client, bank.part_type, item, bank.timeout_seconds)
 
     def _may_send(self, key: Hashable) -> bool:
         return not self._is_cluster_unavailable and key not in self._overloaded_keys
@@ -333,11 +317,19 @@ class BatchWithdrawals:
             list_row_withdrawals(self._database),
             self._list_resent_withdrawals(),
         )
+        # A held upload gets them too, since its approval may precede the next sync.
         for digest in filter(self._ledger.is_stored, known):
-            for item in known[digest]:
+            record, bank = self._ledger.records.get(digest), self._bank
+            for item in () if record and record.retracted_version else known[digest]:
                 if self._may_send(item.withdrawal_id):
                     with self._record_failure(item.withdrawal_id):
-                        self._repeat_withdrawal(digest, item)
+                        repeat_withdrawal(
+                            bank.client,
+                            bank.part_type,
+                            item,
+                            stored.get(digest, ()),
+                            bank.timeout_seconds,
+                        )
         newest_ids = list(list_withdrawn_batches(self._database))[-_ANNOUNCED_BATCH_COUNT:]
         key = "announcements"
         with self._record_failure(key):

@@ -297,7 +297,12 @@ class ExactIndex:
 
         Unlike `update`, it only clears live bits, so it reads no row and never rebuilds.
         """
-        subindexes = self._clear_live_bits(lambda s: np.flatnonzero(is_excluded(s.row_ids)))
+
+        def find_positions(segment: Segment) -> Indices:
+            order = segment.id_order  # A binary search is several times faster for ascending ids.
+            return order[is_excluded(segment.row_ids[order])].astype(np.int64)
+
+        subindexes = self._clear_live_bits(find_positions)
         view = ExactIndex(self.dimension, subindexes, self._source, self.residency)
         return self if view.row_count == self.row_count else view
 

@@ -31,7 +31,7 @@ log, which the node's own checksum covers before etcd starts.
 The old timeout had covered one corruption that has no message: with too large a `consistent_index`,
 etcd follows the log and skips every entry. That is now its own evidence: after a restart, the applied
 index keeps up with the committed one while no transaction succeeds. A closed port, a stalled disk or
-a paused process cannot produce that.
+a paused process cannot produce that. A slow disk can, so [the evidence is now a skipped write](late-work.md#slow-is-not-corrupt).
 
 ## Versions
 

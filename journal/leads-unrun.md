@@ -10,7 +10,6 @@ settled ones.
 - A running station may record no deletion if the name is created again between two of its polls.
 - A station without a stored floor may accept one false confirmation of a lost version that a scoring-only node still serves.
 - A node with a full disk does not forward `POST head-checks`.
-- Error responses use up a download's three attempts.
 - Seen: a scoring-only node that had run for 30 s could not serve a bank in an outage right after a retraction.
 
 **Operations**
@@ -24,6 +23,5 @@ settled ones.
 - Seen: `cluster up` and `remove-node` read every process's command line, and waited for minutes while an
   unrelated process was blocked in the kernel.
 - `cluster recover` renames `data/etcd`, which fails on a mount point and replaces a symbolic link.
-- A corrupt etcd page that exhausts the memory would count as a host failure, which a returning voter retries.
 - With `--undelete NAME` and a successor on the old disk, the error suggests `--skip NAME` first, which is refused.
 - `leads-operator.md` lists a few platforms and sizes that have not run.

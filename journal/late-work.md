@@ -1,0 +1,76 @@
+# Late work starts again elsewhere
+
+**Problem.** A slow node cost more than a dead one. On 0.5.0, testers measured:
+
+| Fault | Effect |
+| --- | --- |
+| Scoring saturates the merger, and two nodes are idle | Unpublished after 900 s; the merge got 5.5% of its core |
+| The merger sends 1.5 Mbit/s, after a merge of 332 s | Still replicating after 902 s |
+| One disk needs 0.5 s for an fsync, or one link has 2 Mbit/s | Publication took 21 to over 40 s instead of 3 |
+| One disk needs 1.5 s for an fsync | Its node removed its own etcd member as corrupt |
+
+Three timeouts existed (fetching, replication, remote tasks), two with a "once for a version" exception, because
+a timeout that discards work never lets uniformly slow nodes finish. The target was twice the healthy time plus 10 s.
+
+## The rule
+
+Work is late 3 s behind half of its expected speed. It is not cancelled; it starts again elsewhere. Since nothing
+is discarded, the exceptions have no purpose. Lead and lag are both capped at 3 s. Without the cap, a merge that
+stalls at its end is late only after as long again, and the version takes three times its healthy time.
+
+| Option | Why not |
+| --- | --- |
+| Another node starts once the oldest entry is 240 s old | It duplicates every healthy long merge, and misses the target for short ones by minutes |
+| A deadline from admission's estimate | Unsampled uploads count at a worst case that is ten times the usual cost |
+| **The merger reports its own lateness in its heartbeats** | Chosen. It knows its worker's CPU time and queue time (`schedstat`), and a heartbeat needs neither its disk nor etcd |
+| A second lease for the second merger | The tail's lock would need a second owner with its own expiry, which 0.5.0 does not know |
+| No lease in the commit's conditions | A store on old disks can give another tail the same revision |
+| **The second merger takes the lease, and the first merges on** | Chosen. The lock still ends with the lease, and 0.5.0 sees an ordinary takeover. Each merger has a key of its own, which fences its commit |
+
+Only a starting merger unlocks the tail. If running ones did, mergers with slow links would unlock each other's
+rounds for good. A merger of 0.5.0 reports nothing, and keeps its own timeouts.
+
+**CPU time.** An unprivileged process cannot lower its niceness again. Pausing the scoring threads would lose no work, but
+does not cover request handling or other programs, so the call starts again in a worker without niceness. That loses the
+call's progress and yields about half of a saturated node. It happens only if the projected age exceeds 600 s, or the age 180 s.
+
+**Downloads.** Racing two whole transfers halves the speed of a receiver whose own link is slow. A late read instead
+continues at another source from its offset, and each source's late rate is remembered for 5 minutes. On a slow link of its own,
+a receiver tries each source once.
+
+## Avoiding a slow node
+
+The rule alone makes every version pay 3 s and a second merge, and does nothing for a slow etcd leader or for the node that a client calls. So
+each storage node reports a delay: that of its disk probe, or the round trip to its *fastest* peer, which is high only if its own link
+is congested. It is slow at four times a majority's delay, so a node that the majority needs is never avoided.
+
+## Wrong guesses
+
+- **Forwarding the ledger's requests would do.** Each wait for a publication ends by reading the manifest, which any node serves and a slow
+  one first stored. A fault campaign showed 23 s instead of 11.
+- **A slow link is only slow.** Dozens of replication streams overflowed its queue, and the node lost its heartbeats and its etcd leader. It then no
+  longer knew that it was slow, and accepted an upload of 4 MB that took 27 s. Transfers now take turns, and lost heartbeats on a delayed link count as congestion.
+  Transfers that began before the delay showed are not stopped, so heartbeats are still lost while replication exceeds the link's rate.
+- **One etcd timeout may end a merge.** With a slow node in the only majority, almost every merge ended so. Transactions are now repeated for 30 s.
+
+## Not solved
+
+- A client whose only endpoint is the slow node waits for that link, if replication saturates it.
+- If the only majority includes a saturated link, etcd keeps losing its leader, and nothing may be published until the load or the fault ends.
+
+## The gap of 145 s
+
+Once, with five voters, a replication took 138 s, and its part type acknowledged nothing for 145 s. The second follows from the first: a round that
+had locked the tail kept the lock through its replication, for which no limit applied below 180 s. A late replication now loses an optional lock at once, and any lock
+when the next node starts (`test_a_slow_replication_keeps_no_lock_on_the_tail`). Why that replication was slow is not known, as its logs are gone. Two idle timeouts of 60 s on
+silent connections would fit, or one and the equally long wait for stragglers. A silent source is now left after 3 s.
+
+## Slow is not corrupt
+
+"It follows the log but executes nothing" was meant for a member with too large a consistent index, but it was inferred from timeouts, which a slow disk
+causes too. The evidence is now direct: the member has applied the others' commit index, and its revision has stayed below theirs. A member whose revision advances is not even restarted.
+
+- **"Future revision".** A lagging member's answer could fail an applied transaction with a message about corruption; it discarded no member. The check now repeats
+  the read through the Raft log. I tested that with a mock, and did not provoke a stale read from etcd.
+- **A corrupt page that exhausts the memory: confirmed.** With one flipped bit in a page's overflow count, etcd 3.4.23 reached a limit of 1.5 GB in 8 s. That
+  exit counted as the machine's fault, and was retried for good. The node now checks the pages' sizes before each start.

@@ -128,7 +128,7 @@ async def test_a_starved_merge_moves_only_to_a_node_with_idle_cores(nodes, run_s
     for node in nodes:
         node.merges._idle_cores.has_spare_capacity = False
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(MergeTracker, "is_starved", property(lambda _: True, Mock()), raising=False)
+        patch.setattr(MergeTracker, "is_starved", True)
         patch.setattr(decisions, "_MAX_STARVED_AGE_SECONDS", 1.0)
         async with run_schedulers():
             await wait_until(lambda: nodes[0].workers.supervisors["p"].is_urgent)
@@ -197,3 +197,14 @@ def test_an_urgent_merge_that_shares_its_cores_is_not_late(monkeypatch):
         tracker.update_urgency(clock.monotonic(), estimated_seconds=400)
         flags.append((tracker.is_urgent, tracker.is_late))
     assert (flags[0], flags[3], flags[-1]) == ((False, False), (True, True), (True, False))
+
+
+def test_a_merge_that_waits_for_a_download_after_a_starved_call_is_not_starved(monkeypatch):
+    """Otherwise only a node with idle cores would take it over."""
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(progress, "time", clock)
+    tracker = MergeTracker("p")
+    tracker.record_sample(STARVED)
+    assert tracker.is_starved
+    clock.monotonic.return_value = 4.0
+    assert tracker.is_late and not tracker.is_starved

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from aiohttp import web
 
+from refbank.concurrency import cancel_tasks
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER
@@ -68,4 +69,4 @@ async def abandon_when_slow(peers: Peers, request: web.Request, path: str, call:
                 raise UnavailableError(f"node {peers.member.node_id} has become slow; retry")
         return task.result()
     finally:
-        task.cancel()
+        await cancel_tasks([task])  # aiohttp then reads the rest of the request's body.

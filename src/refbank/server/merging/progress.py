@@ -16,6 +16,7 @@ from refbank.server.workers.cpu_usage import CpuSample
 # The fraction at which each step starts; an import spends most of its time in the first two.
 _STARTS = {"reducing": 0.05, "certifying": 0.6, "replicating": 0.9, "loading": 0.95}
 _SPEED_WINDOW_SECONDS = 5.0
+_SAMPLE_LIFETIME_SECONDS = 2.0  # A running call is sampled each second.
 
 logger = logging.getLogger(__name__)
 
@@ -28,7 +29,7 @@ class MergeTracker:
         self.progress = MergeProgress()
         self._step_started_at = time.monotonic()
         self.deadline = Deadline(self._step_started_at)
-        self.is_starved = False  # Other threads occupy the cores that its worker waits for.
+        self._starved_at = -math.inf  # of the last sample, if that was starved
         self.is_urgent = False
         self._speed = 1.0  # the recent share of the CPU time that its worker asks for
         self._work_seconds = 0.0
@@ -36,6 +37,11 @@ class MergeTracker:
     @property
     def is_late(self) -> bool:
         return self.deadline.is_late(time.monotonic())
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether its worker is waiting for cores. Between calls, something else delays it."""
+        return time.monotonic() - self._starved_at < _SAMPLE_LIFETIME_SECONDS
 
     def log_step(self, step: str, **details: int) -> None:
         now = time.monotonic()
@@ -47,7 +53,7 @@ class MergeTracker:
         """`expected_seconds` is for a step that no worker runs."""
         self.progress = MergeProgress(step=step, fraction=_STARTS[step])
         if expected_seconds is not None:
-            self.is_starved = False
+            self._starved_at = -math.inf
             self.deadline.start_step(expected_seconds, time.monotonic())
 
     @contextlib.contextmanager
@@ -78,7 +84,7 @@ class MergeTracker:
         self._work_seconds += sample.work_seconds
         weight = 1 - math.exp(-sample.elapsed_seconds / _SPEED_WINDOW_SECONDS)
         self._speed += weight * (sample.speed - self._speed)
-        self.is_starved = sample.is_starved
+        self._starved_at = time.monotonic() if sample.is_starved else -math.inf
         # At the normal priority, another busy node would be no faster.
         is_sharing = self.is_urgent and sample.is_starved
         seconds = sample.elapsed_seconds if is_sharing else sample.work_seconds

@@ -70,7 +70,7 @@ class MergeScheduler:
             return self._peers.has_current_view
         if (is_starved := state.late_merges.get(name)) is None:
             return False
-        return not is_starved or self._idle_cores.has_spare_capacity
+        return not is_starved or self._peers.is_slow(holder) or self._idle_cores.has_spare_capacity
 
     def _update_lateness(self) -> None:
         now, late_merges = time.monotonic(), {}

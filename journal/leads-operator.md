@@ -37,6 +37,12 @@ Testers had these from reading, or had seen them once. "Read" means that the out
 | A long `extractor_id` or token exceeds the HTTP parser's limits | Reproduced and [fixed](bugs/long-values-exceed-http-limits.md) |
 | Stations on different mounts cannot link each other's blobs | Read: a failed link is ignored, and the station downloads its own copy |
 | Not run: upstream etcd 3.4 on arm64 without `ETCD_UNSUPPORTED_ARCH`; journald's split of a line above 48 KiB; the duration of 10,000 unmatched retractions; nodes of a group without voters being stale for 0.5 s after a recovery | None of these would lose data or grant access |
+| `orphans discard` with a holder outside the recreated part type's storage group | No bug. On six real nodes in two groups, the discard succeeded, and the lost retraction and withdrawal applied to the resends |
+| After a recovery, a withdrawal from a held upload stays `orphaned_data` once the upload is rejected | Not seen with [the removal set](removal-set.md), in one run on three real nodes |
+| No restore on real processes has met a split withdrawal | No bug. With a lowered budget, 1,000 of 11,000 rows were applied. A backup from then, and an earlier one with the old disk, both restored without all 11,000 |
+| `cluster recover` renames `data/etcd` | Reproduced and fixed: only its contents move. An empty mount point also kept a new node from bootstrapping. `test_a_separate_etcd_disk_is_bootstrapped_and_recovered` |
+| With `--undelete NAME` and a successor on the old disk, the error suggests a refused `--skip NAME` | Fixed: it says to omit `--undelete` |
+| Receipts that a restore had lost stayed unlisted | No bug. Over 9 restores and 8 recoveries of 0.5.0 with 243 batches, no row was missing and no removed one returned |
 
 ## Interruptions
 

@@ -14,14 +14,6 @@ settled ones.
 
 **Operations**
 
-- `orphans discard` has not run with a holder outside the storage group of the recreated part type.
-- Seen: receipts that a rollback or restore had lost stayed unlisted. Their approvals were covered. Times and row
-  counts match resends without their withdrawn rows, under other IDs, but nobody has compared the rows.
-- Seen once: after a recovery, a withdrawal from a held upload stayed `orphaned_data` when that upload was
-  rejected, and `orphans restore` exited 1. `orphans discard` was not tried.
-- The signing of a split withdrawal's parts has a unit test, but no restore on real processes has met a split.
 - Seen: `cluster up` and `remove-node` read every process's command line, and waited for minutes while an
   unrelated process was blocked in the kernel.
-- `cluster recover` renames `data/etcd`, which fails on a mount point and replaces a symbolic link.
-- With `--undelete NAME` and a successor on the old disk, the error suggests `--skip NAME` first, which is refused.
 - `leads-operator.md` lists a few platforms and sizes that have not run.

@@ -1,5 +1,6 @@
 """A restored bank has no removed rows and no wrong index, whatever its backed-up version had."""
 
+import shutil
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -146,6 +147,7 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
 
     cli.read_text("backup", "backup")
     client.delete_part_type("door")
+    cli.read_text("backup", shutil.copytree("backup", "later"))
     part_type_id = client.create_part_type("door", 16, 1000).part_type_id
     publish_rows(client, 1)
     client.retract_contribution("door", publish_rows(client, 2), reason="a scratch")
@@ -153,6 +155,8 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
         command = ("restore", "backup", "--old-data-directory", "old/nodes/node-0/data")
         error = cli.read_error(*command, "-c", cluster.client_config_path)
         assert "--skip door;" in error and f"--skip {part_type_id}" in error
+        options = ("--undelete", "door", "-c", cluster.client_config_path)
+        assert "omit --undelete;" in cli.read_error("restore", "later", *command[2:], *options)
         restored = cluster.create_client()
         assert restored.list_part_types(from_quorum=True) == []
         cli.read_text(*command, "--skip", "door", "-c", cluster.client_config_path)

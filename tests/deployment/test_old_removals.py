@@ -1,31 +1,16 @@
-"""What a restore repeats of an old disk's split removals."""
+from types import SimpleNamespace
 
-from refbank.deployment.old_removals import _replace_parts
-from refbank.protocol.ledger import (
-    PARTIAL_RETRACTION_AUTHOR,
-    PARTIAL_WITHDRAWAL_PREFIX,
-    Retraction,
-    Withdrawal,
-)
+from refbank.deployment.old_removals import _exclude_parts
+from refbank.protocol.ledger import Removal
 
 
-def create_withdrawal(author, *row_indices):
-    return Withdrawal(
-        contribution_id="c",
-        row_indices=row_indices,
-        withdrawn_by=author,
-        reason="r",
-        withdrawn_at=1,
-    )
+def create_withdrawal(row_indices, created_at=1.0):
+    fields = {"contribution_id": "c", "author": "alice", "reason": "r", "created_at": created_at}
+    return Removal(kind="withdrawal", row_indices=row_indices, **fields)
 
 
-def test_a_part_of_a_withdrawal_is_repeated_only_without_its_request():
-    part = create_withdrawal(PARTIAL_WITHDRAWAL_PREFIX + "a", 1)
-    request = create_withdrawal("a", 1, 2)
-    assert _replace_parts([part, request]) == [request]
-    assert _replace_parts([part]) == [create_withdrawal("a", 1)]
-
-
-def test_a_part_of_a_retraction_is_repeated_as_the_retraction():
-    (removal,) = _replace_parts([create_withdrawal(PARTIAL_RETRACTION_AUTHOR, 1)])
-    assert isinstance(removal, Retraction) and removal.contribution_id == "c"
+def test_a_part_of_a_split_withdrawal_is_not_restored_as_a_second_request():
+    part, request = create_withdrawal((1,)), create_withdrawal((1, 2, 3))
+    other_request, entry = create_withdrawal((2,), 2.0), SimpleNamespace(removals=())
+    assert _exclude_parts([part, request, other_request], entry) == (request, other_request)
+    assert _exclude_parts([part], entry) == (part,)

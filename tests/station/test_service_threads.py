@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from aiohttp import test_utils
 
+from refbank.protocol.decision_replies import WithdrawnContributionIds
 from refbank.station.service.api import StationApi
 from refbank.station.service.application import create_application
 
@@ -46,7 +47,7 @@ async def test_retried_requests_block_no_approval(
 ):
     def wait_for_cluster(*_, **__):
         calls.append(resumed.wait())
-        return []
+        return WithdrawnContributionIds()
 
     resumed, calls = threading.Event(), []
     monkeypatch.setattr(station, name, wait_for_cluster)

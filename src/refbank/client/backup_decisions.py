@@ -13,7 +13,7 @@ from refbank.banks.backup import BackupEntry, BackupIndex, has_backup_index
 from refbank.banks.backup_decisions import DecisionFile, write_decision_file
 from refbank.client.async_client import AsyncClient
 from refbank.concurrency import cancel_tasks
-from refbank.errors import ConflictError, RefbankError, UnavailableError
+from refbank.errors import ConflictError, NotFoundError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.backups import (
     BackupConfirmation,
@@ -162,6 +162,9 @@ class DecisionCopier:
                     self.view = await self._poll_changes(client)
                 except UnavailableError as error:
                     self.view, self.poll_error = None, f"the cluster is unavailable: {error}"
+                except NotFoundError as error:
+                    message = f"a follower needs release 0.6.0 or later on every node: {error}"
+                    raise ConflictError(message) from error
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         finally:
             await cancel_tasks(self._tasks.values())

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from pathlib import Path
 
@@ -44,6 +45,20 @@ def _read_published_removals(
     return removals
 
 
+def _exclude_parts(removals: Sequence[Removal], entry: BackupEntry) -> tuple[Removal, ...]:
+    """Omit the parts of a split withdrawal that `entry` lacks, if `removals` has its request."""
+    requests = defaultdict[tuple[str, float], list[set[int]]](list)
+    for item in removals:
+        requests[item.target, item.created_at].append(set(item.row_indices))
+    return tuple(
+        item
+        for item in removals
+        if not item.row_indices
+        or not any(set(item.row_indices) < rows for rows in requests[item.target, item.created_at])
+        or item in entry.removals
+    )
+
+
 def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) -> BackupEntry:
     name, part_type_id = entry.part_type.name, entry.part_type.part_type_id
     if name not in catalog.part_types or catalog.part_types[name].part_type_id != part_type_id:
@@ -56,7 +71,7 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
         removals += (item for item in copies if not isinstance(item, Contribution))
     if update := catalog.create_update((0, 0)):
         removals += decode_side_tables(update.records, name)
-    return replace(entry, removals=tuple(unite_removals(removals)))
+    return replace(entry, removals=_exclude_parts(unite_removals(removals), entry))
 
 
 def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:

@@ -12,7 +12,9 @@ from refbank.errors import UnavailableError
 
 
 @contextlib.contextmanager
-def run_backup_follower(directory: Path | str, config_path: Path) -> Iterator[None]:
+def run_backup_follower(
+    directory: Path | str, config_path: Path
+) -> Iterator[subprocess.Popen[bytes]]:
     """Enter once the follower is registered. Leaving kills it, so it copies nothing more."""
     command = [sys.executable, "-m", "refbank", "backup", str(directory), "--follow"]
     with subprocess.Popen([*command, "--config", config_path], stdout=subprocess.PIPE) as process:
@@ -20,6 +22,6 @@ def run_backup_follower(directory: Path | str, config_path: Path) -> Iterator[No
             assert process.stdout is not None
             if not process.stdout.readline().startswith(b"Following"):
                 raise UnavailableError(f"the follower exited with status={process.wait()}")
-            yield
+            yield process
         finally:
             process.kill()

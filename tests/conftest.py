@@ -3,8 +3,10 @@
 import asyncio
 import inspect
 import io
+import os
 import pickle
 import secrets
+import tempfile
 from dataclasses import dataclass
 
 import numpy as np
@@ -12,6 +14,7 @@ import pytest
 from hypothesis import HealthCheck, settings
 
 from refbank.concurrency import run_coroutine
+from refbank.deployment.ports import PORT_COUNTER_VARIABLE
 from refbank.protocol.ledger import Receipt
 from refbank.timers import set_timer_scale
 
@@ -37,6 +40,11 @@ def pytest_configure(config):
     config.addinivalue_line("markers", "real_timers: its own clusters and stations are not scaled")
     patch = pytest.MonkeyPatch()
     config.add_cleanup(patch.undo)
+    if PORT_COUNTER_VARIABLE not in os.environ:  # The workers inherit it.
+        counter = tempfile.NamedTemporaryFile()  # noqa: SIM115
+        config.add_cleanup(counter.close)
+        counter.truncate(secrets.randbelow(2**16))  # Other runs on this machine start elsewhere.
+        patch.setenv(PORT_COUNTER_VARIABLE, counter.name)
     if config.getoption("--no-cluster"):
         patch.setattr("refbank.testing.local_cluster.LocalCluster.__init__", skip_test)
     if config.getoption("--compiled"):  # The workers would check the cache in turn, for seconds.

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import os
 import secrets
 import socket
 
@@ -12,6 +13,9 @@ from refbank.errors import UnavailableError
 # while its node is down.
 _FIRST_PORTS = range(10_000, 32_000, 3)
 _MAX_ATTEMPT_COUNT = 1000
+# Tests name a file whose size counts the ports of all their processes. A cluster that is closed
+# for a while has no reservation, and a random choice would sometimes take one of its ports.
+PORT_COUNTER_VARIABLE = "REFBANK_PORT_COUNTER_FILE"
 
 
 class PortReservations:
@@ -37,13 +41,21 @@ class PortReservations:
     def choose_port(self) -> int:
         """Reserve three consecutive free ports and return the first."""
         for _ in range(_MAX_ATTEMPT_COUNT):
-            port = secrets.choice(_FIRST_PORTS)  # independent of a test's random seed
+            port = _draw_port()
             if self.reserve_port(port) and all(map(_is_port_free, range(port, port + 3))):
                 return port
         raise UnavailableError(f"found no free ports in {_FIRST_PORTS}")
 
     def close(self) -> None:
         self._sockets.close()
+
+
+def _draw_port() -> int:
+    if (path := os.environ.get(PORT_COUNTER_VARIABLE)) is None:
+        return secrets.choice(_FIRST_PORTS)  # independent of a test's random seed
+    with open(path, "ab", buffering=0) as counter:
+        counter.write(b"\0")
+        return _FIRST_PORTS[counter.tell() % len(_FIRST_PORTS)]
 
 
 def _is_port_free(port: int) -> bool:

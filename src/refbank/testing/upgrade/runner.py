@@ -15,6 +15,7 @@ import msgspec
 
 import refbank
 from refbank.client.sync_client import Client
+from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import MetadataKind
 from refbank.replication.sharing import SHARING_DIRECTORY_VARIABLE
 from refbank.testing.local_cluster import LocalCluster
@@ -25,9 +26,13 @@ from refbank.testing.waiting import wait_until
 CURRENT_SOURCE = Path(refbank.__file__).parents[1]
 _CREATE_BUNDLES_SCRIPT = """
 import sys
+from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.processes import warm_kernel_cache
-from refbank.testing import LocalCluster
-LocalCluster(sys.argv[1], int(sys.argv[2]), sys.argv[3], tls=True).close()
+from refbank.deployment.topology import create_members, list_uniform_nodes
+directory, metadata, *ports = sys.argv[1:]
+nodes, choose_port = list_uniform_nodes(len(ports), 0), map(int, ports).__next__
+members = create_members(nodes, metadata=metadata, tls=True, choose_port=choose_port)
+ClusterDirectory(directory).create_cluster(members, metadata)
 warm_kernel_cache()
 """
 _EVENT_DECODER = msgspec.json.Decoder(load.Event)
@@ -121,13 +126,17 @@ def _is_ready_for_restart(client: Client) -> bool:
     return is_replicated and all(node.live and node.admitted for node in status.nodes)
 
 
+def _wait_for_versions(client: Client, count: int) -> None:
+    version = load.read_head_version(client) + count
+    wait_until(lambda: load.read_head_version(client) >= version, load.TIMEOUT_SECONDS)
+
+
 def _run_phase(client: Client, processes: list[LoadProcess], options: UpgradeOptions) -> None:
     """Wait until each kind of load has succeeded, and a version has been published after that."""
     started_at = time.monotonic()
     for process in processes:
         process.wait_for_rounds(started_at)
-    version = load.read_head_version(client)
-    wait_until(lambda: load.read_head_version(client) > version, load.TIMEOUT_SECONDS)
+    _wait_for_versions(client, 1)
     time.sleep(options.phase_seconds)
 
 
@@ -135,15 +144,18 @@ def upgrade_cluster(directory: Path, options: UpgradeOptions) -> UpgradeReport:
     """The earlier release writes the bundles and the bank. `directory` keeps the logs."""
     previous_source, cluster_directory = options.previous_source, directory / "cluster"
     sources = [previous_source] * options.node_count
-    layout = (cluster_directory, options.node_count, options.metadata)
-    _run_python(previous_source, "-c", _CREATE_BUNDLES_SCRIPT, *layout)
-    cluster = LocalCluster(
-        cluster_directory,
-        config_overrides={"scoring_thread_count": 2, "merge_thread_count": 2},
-        environment=lambda index: _create_environment(sources[index]),
-        timer_scale=1.0,  # An earlier release may lack the setting.
-    )
-    with cluster, contextlib.ExitStack() as stack:
+    with contextlib.ExitStack() as stack:
+        reservations = stack.enter_context(contextlib.closing(PortReservations()))
+        ports = [reservations.choose_port() for _ in sources]
+        layout = (cluster_directory, options.metadata, *ports)
+        _run_python(previous_source, "-c", _CREATE_BUNDLES_SCRIPT, *layout)
+        cluster = LocalCluster(
+            cluster_directory,
+            config_overrides={"scoring_thread_count": 2, "merge_thread_count": 2},
+            environment=lambda index: _create_environment(sources[index]),
+            timer_scale=1.0,  # An earlier release may lack the setting.
+        )
+        stack.enter_context(cluster)
         bank = (cluster.client_config_path, options.row_count, options.capacity)
         _run_python(previous_source, load.__file__, "create-bank", *bank)
         client, processes = cluster.create_client(), []
@@ -156,7 +168,7 @@ def upgrade_cluster(directory: Path, options: UpgradeOptions) -> UpgradeReport:
         for index in range(options.node_count):
             wait_until(lambda: _is_ready_for_restart(client), load.TIMEOUT_SECONDS)
             cluster.stop_node(index)
-            _run_phase(client, processes, options)  # The node misses versions and removals.
+            _wait_for_versions(client, 3)  # The node misses uploads and removals.
             sources[index] = CURRENT_SOURCE
             cluster.start_node(index)
             cluster.wait_until_ready([index])

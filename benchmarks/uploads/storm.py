@@ -192,6 +192,7 @@ def run_storm(cluster, options, live_core, load_cores):
     last_seconds = max(seconds for seconds, _ in outcomes)
     is_storm = (due_times >= started_at) & (due_times <= started_at + last_seconds)
     print("errors:", dict(Counter(error for _, error in outcomes if error).most_common(4)))
+    print("acknowledged in each 10 s:", *np.bincount((times // 10).astype(int)))
     print("quiet parts:", format_latencies(latencies[due_times < started_at - 1]))
     print("storm parts:", format_latencies(latencies[is_storm]))
     print(

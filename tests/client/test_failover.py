@@ -104,3 +104,31 @@ def test_a_retry_waits_for_the_named_time(run_in_virtual_time, retry_seconds, ex
     times = []
     run_in_virtual_time(retry_until_timeout(refuse_once, 60))
     assert 0.49 <= (times[1] - times[0]) / expected_seconds <= 1.51
+
+
+def test_nodes_whose_handshakes_are_queued_get_no_probes(simulate_cluster):
+    async def wait_in_handshake(url):
+        cluster.handshakes._running[url] = (url, asyncio.get_running_loop().time())
+        await asyncio.sleep(10)
+        return url
+
+    cluster = simulate_cluster("abc")
+    health = cluster.health
+    cluster.run(
+        race_nodes(health, "http", lambda: health.sort_urls("abc", "http"), wait_in_handshake)
+    )
+    assert cluster.probe_urls == []
+
+
+def test_signs_of_a_storm_delay_the_failover_of_ledger_calls_for_a_while(run_race):
+    async def record_handshake():
+        health.handshakes.record_duration(2.0)
+
+    with pytest.raises(OverloadedError):
+        run_race({"a": [OverloadedError("full", retry_seconds=5.0)]})
+    cluster, health = run_race.cluster, run_race.cluster.health
+    assert health.get_busy_seconds() == 10
+    cluster.run(asyncio.sleep(31))
+    assert health.get_busy_seconds() == 0
+    cluster.run(record_handshake())
+    assert health.get_busy_seconds() == 6

@@ -105,7 +105,7 @@ async def test_other_work_runs_between_every_few_requests():
     tasks[50].cancel()
     while (count := len(started_indices)) < 99:
         await asyncio.sleep(0)
-        assert len(started_indices) - count <= 4
+        assert len(started_indices) - count <= 32
     assert started_indices == [index for index in range(100) if index != 50]
 
 

@@ -49,6 +49,7 @@ from refbank.timers import scale_timer
 
 _CONCURRENT_TRANSFER_COUNT = 4
 _RESPONSE_SECONDS = 5.0  # beyond the requested wait
+_LATE_SECONDS = 0.5  # beyond that wait, after which a load balancer may have lost the request
 _MAX_POLL_SECONDS = 15.0  # a node that fails silently delays a version by this and the above
 _STALE_SECONDS = 15.0  # with an older confirmation, other nodes may know a newer head
 _FAILURE_PENALTY_SECONDS = 10.0
@@ -162,8 +163,9 @@ class ClusterVersionSource:
     ) -> _Answer:
         public_key, sent_at = read_head_key(self._connection.token), read_uptime_seconds()
         nonce = secrets.token_hex(16)
-        try:
-            head = await self._connection.transport.request_json(
+
+        async def send_request() -> HeadResponse:
+            return await self._connection.transport.request_json(
                 url,
                 "GET",
                 self._path + "/head",
@@ -177,6 +179,10 @@ class ClusterVersionSource:
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )
+
+        try:
+            health = self._connection.health
+            head = await health.repeat_if_lost(url, send_request, wait_seconds + _LATE_SECONDS)
             self._unreachable_urls.discard(url)
             # The response may have been delayed, so its arrival does not date it. A node answers
             # before the end of the wait only if something has changed.

@@ -163,6 +163,8 @@ class Connection:
         if is_upload and sum(map(len, options["chunks"])) <= MAX_DIRECT_BYTES:
             silence_seconds -= _UPLOAD_QUEUE_SECONDS
             probe_delay_seconds += _UPLOAD_QUEUE_SECONDS
+        if preferred_urls:  # No live part waits for the ledger.
+            probe_delay_seconds += self.health.get_busy_seconds()
         responses: dict[str, aiohttp.ClientResponse] = {}  # of each URL's current attempt
 
         def list_urls() -> list[str]:

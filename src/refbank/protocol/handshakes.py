@@ -24,6 +24,7 @@ class Handshakes:
     def __init__(self) -> None:
         self._running: dict[int, tuple[str, float]] = {}  # each request's URL and start
         self._cooldown_end = -math.inf
+        self.last_seconds, self.last_ended_at = 0.0, -math.inf
 
     def get_cooldown_seconds(self) -> float:
         """Return the time until a connection that no request needs may be opened."""
@@ -38,6 +39,7 @@ class Handshakes:
         return min((start for u, start in self._running.values() if u == url), default=math.inf)
 
     def record_duration(self, seconds: float) -> None:
+        self.last_seconds, self.last_ended_at = seconds, time.monotonic()
         cooldown_seconds = min(_COOLDOWN_FACTOR * (seconds - _FAST_SECONDS), _MAX_COOLDOWN_SECONDS)
         end = time.monotonic() + cooldown_seconds * random.uniform(0.5, 1.0)
         self._cooldown_end = max(self._cooldown_end, end)

@@ -39,6 +39,7 @@ _MAX_SLOWDOWN = 3.0
 # A first request costs a TLS handshake. Stations that start together spread theirs over minutes.
 _UNCONNECTED_WEIGHT = 0.05  # of all such nodes together
 _STORM_SECONDS = 30.0  # without optional HTTP connections, after a node has named a time to retry
+_BUSY_FACTOR, _MAX_BUSY_SECONDS = 3.0, 10.0  # The first is times the duration of a handshake.
 MIN_REPEAT_SECONDS = 0.25  # between the attempts at a load balancer
 _LOSS_LIFETIME_SECONDS = 60.0  # Requests are repeated for this long after a lost probe.
 
@@ -159,6 +160,15 @@ class NodeHealth:
         is_busy = is_deferred or self.handshakes.get_cooldown_seconds()
         return self.is_connected(url, channel) or not is_busy
 
+    def get_busy_seconds(self) -> float:
+        """Return how long an answer may take in a storm, in which a failover would add load."""
+        now, handshakes = time.monotonic(), self.handshakes
+        if now - self._deferred_at < _STORM_SECONDS:
+            return _MAX_BUSY_SECONDS
+        if now - handshakes.last_ended_at > _MAX_BUSY_SECONDS:
+            return 0.0
+        return min(_BUSY_FACTOR * handshakes.last_seconds, _MAX_BUSY_SECONDS)
+
     @contextlib.contextmanager
     def track_request(self, url: str, channel: Channel) -> Iterator[None]:
         node = self._nodes[url]
@@ -194,6 +204,7 @@ class NodeHealth:
     def probe_failed_nodes(self, urls: Iterable[str], channel: Channel) -> None:
         for url in urls:
             is_due = time.monotonic() > self._nodes[url].retry_at
+            is_due = is_due and not self._is_awaiting_handshake(url)
             if is_due and self.accepts_optional_request(url, channel):
                 self.start_probe(url, channel)
 

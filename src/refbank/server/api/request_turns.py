@@ -9,7 +9,7 @@ from __future__ import annotations
 import asyncio
 from collections import deque
 
-_TURN_COUNT = 4  # in each iteration
+_TURN_COUNT = 32  # in each iteration; with fewer, refusals come so late that clients fail over
 
 
 class RequestTurns:

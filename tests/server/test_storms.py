@@ -50,6 +50,7 @@ class Uploads:
 @pytest.fixture
 def uploads(monkeypatch):
     monkeypatch.setattr(upload_queue, "_SLOT_SECONDS", 3600.0)
+    monkeypatch.setattr(upload_queue, "_SLOT_COUNT", 16)
     return Uploads()
 
 

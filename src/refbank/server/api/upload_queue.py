@@ -15,8 +15,8 @@ from collections.abc import AsyncIterator
 
 from refbank.errors import OverloadedError
 
-_SLOT_COUNT = 16
-_SLOT_SECONDS = 4.0  # An upload that then still waits, as for a commit, stops blocking others.
+_SLOT_COUNT = 48  # With fewer, refusals take too much of the event loop.
+_SLOT_SECONDS = 10.0  # An upload that then still waits, as for a commit, stops blocking others.
 _MAX_FIRST_COUNT = 32  # waiting uploads that are their credential's only one
 _MAX_FURTHER_COUNT = 256  # other waiting uploads, which go after those
 _RATE_WINDOW_SECONDS = 5.0

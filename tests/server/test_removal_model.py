@@ -240,6 +240,8 @@ class Schedule:
         archive = self.node.archive
         head = await archive.read_head()
         await archive.fetch_permanent_blobs()
+        if head is not None:
+            await archive.fetcher.fetch_blobs((await archive.find_manifest(None)).list_blobs())
         page = await RemovalSet(archive).list_removals(head.version if head else 0)
         path = self.directory / f"backup-{self.rng.random()}"
         shutil.copytree(archive.store.blobs.directory, path)

@@ -45,4 +45,17 @@ Otherwise a station could hide new uploads from a retraction by time.
 
 `tests/server/test_removal_model.py` runs seeded schedules of uploads, holds, approvals, removals, lost
 tails, backups, restores and the change of level. It compares every version with a model that does not
-use the resolver.
+use the resolver. Seeds 0 to 199 pass, with three schedules each; CI runs 12. Of those 12, all fail
+without the expansion of batches and originals, without the resolution in the merge, or without
+originals, and 7 fail if chunks list no `removals`.
+
+The model missed one bug, which reading found. At first a rejection of an original also *refused* its
+resend, so the approval of a held resend retried forever. Such a resend is now acknowledged and retracted.
+
+## The size
+
+The estimate was about 1,000 lines fewer. That was wrong. Ingest, ledger, recovery and the station's
+contributions lost 9 lines, and the record, the resolver and the history's index added about 350
+elsewhere. The joins and the repetitions did go: four files shrank by 98 to 170 lines each, and three are
+deleted. But the old tables must still be read and written, the ledger's queries now go through one
+class of 269 lines, and the station keeps its own repetition.

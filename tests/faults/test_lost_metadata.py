@@ -355,9 +355,9 @@ def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
             shutil.rmtree(cluster.get_data_directory(index))
 
         report = recover_cluster(cluster, 0)
-        assert report["recovered_contribution_ids"] == report["recovered_retraction_ids"] == []
+        assert report["recovered_contribution_ids"] == report["dropped_retraction_ids"] == []
         assert report["dropped_contribution_ids"] == [receipt.contribution_id]
-        assert report["dropped_retraction_ids"] == [receipt.contribution_id]
+        assert report["recovered_retraction_ids"] == [receipt.contribution_id]  # for its resend
         assert report["unread_node_ids"] == ["node-1", "node-2"]
         assert report["incomplete_part_types"] == ["a"]
         start_nodes(cluster)

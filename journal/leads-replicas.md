@@ -11,3 +11,5 @@
 | `verify --version` through a stale node takes an old version for the head | From the code, no wrong answer: it then checks that version's shards too, or fails to download them. A head is never taken for an old version, so no check is skipped |
 | `Client` copies a GPU tensor on its own thread | [Fixed](bugs/tensor-copied-on-client-thread.md) |
 | Without a free descriptor, intact row files are reported as damaged | From the code, no loss and no wrong answer: the part is refused or scored on the cluster, and the repair verifies a file before it deletes one. Only the reason is misleading |
+| A node with a full disk does not forward `POST head-checks` | Reproduced: it answered "I/O error" for a head that its history lacked. It now forwards; see `test_a_head_is_checked_by_a_writable_node` |
+| A scoring-only node could not serve a bank in an outage right after a retraction | Not reproduced. The only storage node was paused right after the acknowledgement or the publication of a small or a large retraction. A plant's node scored at once, after 10 s and after a restart, also if it had missed that version. It refused only the banks whose `sites` do not name its plant, which it never loads |

@@ -9,8 +9,6 @@ settled ones.
   cluster were `not_inspected`, or took up to 7 s.
 - A running station may record no deletion if the name is created again between two of its polls.
 - A station without a stored floor may accept one false confirmation of a lost version that a scoring-only node still serves.
-- A node with a full disk does not forward `POST head-checks`.
-- Seen: a scoring-only node that had run for 30 s could not serve a bank in an outage right after a retraction.
 
 **Operations**
 

@@ -96,9 +96,11 @@ def measure_guarded_verdicts(line, stations):
 
 def measure_delay(line, stations, label, bulk_count=0, paused_index=None):
     """Print the time from the acknowledgement until the start of each station's first refusal."""
-    defect = line.mixture.sample_image(0, 20_000 + next(line.sequences), 4)
+    defect = line.parts[0].copy()
+    defect[0, next(line.sequences) % 256] += 3.0
+    assert stations[0].inspect_part(defect).outcome == "fail"
     bulk = (line.mixture.sample_patches(2, 1, next(line.sequences)) for _ in range(bulk_count))
-    ids = [receipt.contribution_id for receipt in line.publish_uploads([*bulk, defect])]
+    ids = [receipt.contribution_id for receipt in line.publish_uploads([*bulk, defect[:1]])]
     for station in stations:
         wait_until(lambda s=station: s.inspect_part(defect).outcome == "pass", 300)
     delays = {}

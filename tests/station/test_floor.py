@@ -30,7 +30,7 @@ def open_station(tmp_path):
         client.send_station_report.side_effect = UnavailableError("no node takes reports")
         if head_version is None:
             client.get_manifest.side_effect = UnavailableError("no quorum")
-            client.survey_heads.return_value = (1, "1")
+            client.poll_heads.return_value = {"node": (1, "1")}
         head = SimpleNamespace(version=head_version, digest=str(head_version))
         client.get_manifest.return_value = head
         client.score_patches.side_effect = map(create_result, scored_versions)
@@ -52,7 +52,7 @@ def test_version_of_a_verdict_binds_the_next_client_without_a_quorum(open_statio
         assert station.inspect_part(PART).version == 3
     station, client = open_station(None)
     with station:
-        client.raise_floor.assert_called_once_with("p", 3, "3")
+        client.raise_floor.assert_called_once_with("p", 3, "3", is_stored=True)
 
 
 def test_old_disk_takes_the_head_as_its_floor_when_it_opens(open_station):

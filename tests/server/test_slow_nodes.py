@@ -1,12 +1,14 @@
 """A slow node passes ledger requests on, unless its client has no other node."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from refbank.errors import UnavailableError
+from refbank.protocol.connection import Connection
 from refbank.protocol.messages import Member
 from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER
 from refbank.server.api import slow_nodes
@@ -79,3 +81,24 @@ def test_an_upload_leaves_its_staged_bytes_only_for_a_faster_link(
     peers, request = create_peers(tmp_path, fault), create_request(has_other_nodes)
     assert peers.list_preferred(MEMBERS) == MEMBERS[1:]
     assert (MEMBERS[0] in slow_nodes.list_usable_holders(peers, MEMBERS, request)) == is_kept
+
+
+async def test_a_client_leaves_a_node_with_a_slow_link_alone(tmp_path, monkeypatch):
+    monkeypatch.setattr("refbank.protocol.connection._SLOW_LINK_SECONDS", 3600.0)
+    slow_url, fast_url = "http://127.0.0.1:1", "http://127.0.0.1:2"
+    connection, urls = Connection([slow_url, fast_url], "token", None), []
+
+    @contextlib.asynccontextmanager
+    async def open_response(url, method, path, headers=None, **_):
+        if path == CONTRIBUTIONS_PATH:
+            urls.append(url)
+        if url == slow_url:
+            request = SimpleNamespace(headers=headers or {})
+            slow_nodes.refuse_over_slow_link(create_peers(tmp_path, "link"), request, path)
+        yield Mock(read=AsyncMock(return_value=b""))
+
+    connection.transport.open_response = open_response
+    for _ in range(3):
+        await connection.request_once("GET", CONTRIBUTIONS_PATH, first_url=slow_url)
+    await connection.close()
+    assert urls == [slow_url, fast_url, fast_url, fast_url]

@@ -351,21 +351,30 @@ class ClusterVersionSource:
                 reason = str(error)
         raise UnavailableError(f"no node delivered blob {digest}: {reason}")
 
+    def _list_other_urls(self, url: str) -> list[str]:
+        """Return where a late read from `url` may continue.
+
+        A plant's nodes all wait for its link, and a second one might fetch a second copy.
+        """
+        sources, is_at_site = self._head.sources if self._head else (), self._is_at_site(url)
+        if is_at_site and any(source.site != self._site for source in sources):
+            return []
+        return [
+            other
+            for other in self._list_urls()
+            if other != url and self._is_at_site(other) == is_at_site
+            if other not in self._unreachable_urls
+            if self._penalty_ends.get(other, 0.0) < time.monotonic()
+        ]
+
     async def _create_remote_blob(self, url: str, digest: str) -> RemoteBlob:
         assert self._head is not None
         max_bytes = await asyncio.to_thread(
             compute_max_blob_bytes, self._head.part_type, self._blobs, self._head.digest
         )
         path = f"{self._path}/blobs/{digest}"
-        # A late read stays on its side of the plant's link, and avoids the nodes that have failed.
-        other_urls = [
-            other
-            for other in self._list_urls()
-            if other != url and self._is_at_site(other) == self._is_at_site(url)
-            if other not in self._unreachable_urls
-            if self._penalty_ends.get(other, 0.0) < time.monotonic()
-        ]
         transport = self._connection.transport
+        other_urls = self._list_other_urls(url)
         return RemoteBlob(transport, url, path, max_bytes, other_urls=other_urls, rates=self._rates)
 
     async def _fetch_from_site(self, download: Download, url: str) -> None:

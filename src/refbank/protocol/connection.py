@@ -43,7 +43,7 @@ from refbank.protocol.node_health import (
 )
 from refbank.protocol.resumable_uploads import MAX_DIRECT_BYTES, ResumableUpload
 from refbank.protocol.transport import Transport, format_bearer_header
-from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER
+from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER, SLOW_LINK_MESSAGE
 
 T = TypeVar("T")
 
@@ -51,6 +51,7 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 _ENDPOINT_PATTERN = re.compile(r"(?i)https?://(\[[^\s\]]+\]|[\w.-]+)(:\d+)?(/[^\s,;:?#]*)?")
 _UPLOAD_SILENCE_TIMEOUT_SECONDS = 3.0  # The upload delays the probes.
 _UPLOAD_QUEUE_SECONDS = 1.0  # of that, a small one waits without probes, which need a connection
+_SLOW_LINK_SECONDS = 30.0  # Such a node answers probes, but may lose the packets of a request.
 _STALL_SECONDS = 5.0  # without a byte of a response that has begun
 _MAX_RESTART_COUNT = 3  # Later transfers must overtake the previous ones.
 _REPEAT_SECONDS = 1.0  # after which a load balancer that loses requests gets one again
@@ -98,6 +99,7 @@ class Connection:
             ) from error
         self.health = NodeHealth(self.transport, self.endpoints)
         self._live_seconds = 0.0  # the moving average of a live part's latency through a gateway
+        self._slow_until: dict[str, float] = {}  # by URL
         self._group_urls: dict[str, list[str]] = {}
         self._holder_urls: dict[str, str] = {}  # of unfinished uploads, by upload ID
         self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
@@ -170,7 +172,15 @@ class Connection:
         def list_urls() -> list[str]:
             is_reachable = not all(map(self.health.is_down, preferred))
             urls = self.health.sort_urls(preferred if is_reachable else endpoints, "http")
-            return sorted(urls, key=lambda url: url != first_url or self.health.is_down(url))
+            now = time.monotonic()
+            return sorted(
+                urls,
+                key=lambda url: (
+                    self.health.is_down(url),
+                    now < self._slow_until.get(url, now),
+                    url != first_url or self.health.is_down(url),
+                ),
+            )
 
         async def wait_until_stalled(url: str) -> None:
             """One connection can stall while its node answers probes on another."""
@@ -211,6 +221,10 @@ class Connection:
                 if self._trust.believes_refusal(url) or isinstance(error, UnavailableError):
                     raise
                 raise UnavailableError(f"{url} refused the request: {error}") from error
+            except UnavailableError as error:
+                if SLOW_LINK_MESSAGE in str(error):
+                    self._slow_until[url] = time.monotonic() + _SLOW_LINK_SECONDS
+                raise
 
         async def send_live_part(url: str) -> tuple[Mapping[str, str], bytes]:
             started_at, answer = time.monotonic(), await send_request(url)

@@ -15,7 +15,7 @@ from aiohttp import web
 from refbank.concurrency import cancel_tasks
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
-from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER
+from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER, SLOW_LINK_MESSAGE
 from refbank.server.api.routes import PART_TYPE, PIECES_PATH
 from refbank.server.cluster.peers import Peers
 
@@ -54,7 +54,7 @@ def list_usable_holders(
 
 def refuse_over_slow_link(peers: Peers, request: web.Request, path: str) -> None:
     if _may_move(path) and HAS_OTHER_NODES_HEADER in request.headers and peers.is_congested():
-        raise UnavailableError(f"the link of node {peers.member.node_id} is slow; use another node")
+        raise UnavailableError(f"node {peers.member.node_id} {SLOW_LINK_MESSAGE}")
 
 
 async def abandon_when_slow(peers: Peers, request: web.Request, path: str, call: Awaitable[T]) -> T:

@@ -59,9 +59,9 @@ class Bank:
         return self.head
 
     def open_blobs(self, index):
-        return BlobStore(
-            find_part_type_directory(self.cluster.get_data_directory(index), self.name) / "blobs"
-        )
+        """A plant's node may not have created the directory yet."""
+        name = find_part_type_directory(self.cluster.get_data_directory(CENTER), self.name).name
+        return BlobStore(self.cluster.get_data_directory(index) / "part-types" / name / "blobs")
 
     def measure_bytes(self):
         paths = map(self.open_blobs(CENTER).get_path, list_replica_blobs(self.head))

@@ -84,7 +84,7 @@ def test_a_second_recovery_is_recognized_by_its_epoch(
         raise errors.UnavailableError("no response")
 
     def has_new_version():
-        verdicts.append(station.inspect_part(line.sample_patches(20), timeout_seconds=60))
+        verdicts.append(station.inspect_part(part, timeout_seconds=60))
         return (verdicts[-1].version or 0) > version
 
     line, cluster, verdicts = clientless_line, single_node_cluster, []
@@ -92,7 +92,7 @@ def test_a_second_recovery_is_recognized_by_its_epoch(
     recover_snapshot(cluster, tmp_path / "first")
     line.retract_contribution(import_vectors(line, line.sample_patches(1, offset=3)))
     take_snapshot(cluster, tmp_path / "second")
-    version = line.get_head().version
+    version, part = line.get_head().version, line.export_bank()[:20]  # Bank rows never fail.
     with line.open_station(client=cluster.create_client(), scoring=scoring) as station:
         station.calibrate_threshold(line.sample_parts(19), 0.05)
         line.wait_until(lambda: station.inspect_part(line.sample_patches(20)).outcome == "pass")

@@ -45,6 +45,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Merging and storage
 
+- [Late work starts again elsewhere](late-work.md)
 - [An aged history: indexes and packs](aged-history.md)
 - [When a shard gets a new base](banks-compaction.md)
 - [The history index](banks-history-index.md)
@@ -61,6 +62,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Removals and review
 
+- [One grow-only set of removals](removal-set.md)
+- [Earlier near copies of removed rows](earlier-copies.md)
 - [Bounded retractions](bounded-retractions.md)
 - [A held station's later uploads](held-stations.md)
 - [Holding uploads for review](held-uploads.md)
@@ -78,6 +81,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Stations
 
+- [Copies of one image do not calibrate](repeated-calibration-images.md)
+- [A restart beside a node that knows a head but cannot serve it](restarts-in-outages.md)
 - [A station inside other people's programs](host-programs.md)
 - [Which version and threshold a verdict uses](station-calibration.md)
 - [What a station withholds](station-filter.md)
@@ -97,6 +102,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Metadata, identity and recovery
 
+- [Decisions leave the cluster before success is reported](backup-follower.md)
+- [Random part type IDs and epochs](explicit-identity.md)
 - [Cluster identity](cluster-identity.md)
 - [When an etcd directory is discarded](etcd-failures.md)
 - [Who may reach etcd, and from where](etcd-ports.md)
@@ -113,6 +120,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Measurements and fault tests
 
+- [Test speed](test-speed.md)
 - [The baseline](baseline.md)
 - [The history checker and the fault harness](faults-checker.md)
 - [What the independent promise check found](faults-findings.md)

@@ -1,0 +1,76 @@
+# The removal guard
+
+**Problem.** A removal reached a verdict only through a merge. A retraction took 1.5 s on an idle
+cluster and 36 s beside uploads, a bulk retraction spanned versions, and with full disks it never
+arrived: on disks of 300 MB, both scoring paths still passed the defect after 15 s.
+
+## How the rows reach a station
+
+| Option | Outcome |
+| --- | --- |
+| The IDs in the catalog or the head | Rejected: every node holds the whole catalog, and the list only grows |
+| A task that publishes a list after each removal | Rejected: it needs an owner and a failover, and a crash between the two writes loses time |
+| A marker in the removal's own transaction; each storage node derives the list | Chosen. No node waits for another |
+| Deltas by version or revision | Rejected: a recovery renumbers both |
+| Deltas by the digest of the caller's list | Chosen. The signature covers the whole list's digest, so a delta needs no trust |
+| The replica's long poll of 10 s | Rejected: a hung node hides a removal for 15 s, and stations without a replica have no such poll |
+| Keep-alive bytes in a long poll | Rejected: a buffering proxy holds them back |
+| A poll of 2 s, hedged after 0.7 s | Chosen. It costs the nodes 0.14 cores for 720 stations, so about 1.4 for 7,200 |
+
+A random list takes 7 kB for 1,000 ranges, 575 kB for 100,000 and 5.1 MB for a million. Adding a delta
+to those takes 0.3, 9 and 101 ms.
+
+## How a pass is checked
+
+| Option | Outcome |
+| --- | --- |
+| Look only at the reported nearest rows | Wrong in the top and threshold modes, which omit most patches |
+| Search again with the two excluded IDs that a patch can have | Rejected: with half of the bank retracted, one patch in eight has three removed neighbors, so no good part would pass |
+| Send the ranges with each request | Rejected: they can exceed the part, and any station could make a node build views |
+| The request names a list that the node must have | Rejected: nodes skip intermediate lists, and a restore makes lists incomparable |
+| The node uses its own list and names a covering row, which the station checks | Chosen. A lagging node causes a retry or a refusal, never a pass |
+
+A patch whose reported nearest row is not removed needs no second search. A view only clears live bits.
+`ExactIndex.update` was no option, since it rebuilds an index that has lost half of its rows. The first
+part that needs a view builds it: 27 ms for one range in 2M rows. With 100,000 ranges that took 480 ms,
+mostly in random binary searches; in the order of the IDs, those take 92 ms instead of 374.
+
+## Restores
+
+A station keeps the union of all lists. Lost vector IDs are never issued again, so it goes on guarding
+rows whose removal a restore has lost. Its list then exceeds the cluster's, and no version counts as
+clean. The cluster's list therefore includes the skipped IDs, which ends that at the next removal.
+
+## Full disks
+
+| Disks of 300 MB, three nodes with etcd | 0.5.0 | With the reserve |
+| --- | --- | --- |
+| Filled by uploads | 0.1 MB free; acknowledged; the defect passes | 24 MB free; acknowledged in 0.15 s; refused at once |
+| Then filled by another program | Not acknowledged; the defect passes | Acknowledged in 0.45 s; refused within 0.05 s |
+
+Neither release published those retractions within 25 s. The second row needs the preallocated file.
+An upload that meets the reserve raises no `OSError`, because a node that counts as unwritable starts
+no merge.
+
+## Measurements
+
+Median verdict times in ms, with 100,000 `overlapping` rows and the releases in turn, on three shared
+Xeon cores. A test suite started on the same machine during the third pair.
+
+| | 0.5.0 | No removed row | With 10,000 removed rows |
+| --- | --- | --- | --- |
+| Replica, all distances | 16.0, 17.4, 18.4 | 16.3, 16.7, 21.1 | 15.6, 19.0, 29.4 |
+| Replica, `top_count=1` | 4.9, 4.9, 5.2 | 5.1, 5.2, 6.9 | 7.0, 7.2, 10.4 |
+| Replica, threshold | 2.1, 2.3, 2.1 | 2.3, 2.2, 2.6 | 3.9, 3.8, 3.9 |
+| Cluster, all distances | 12.8, 12.4, 13.1 | 12.8, 13.7, 31.0 | 15.5, 14.9, 28.2 |
+| Cluster, `top_count=1` | 7.0, 7.0, 8.4 | 7.3, 7.2, 9.4 | 11.0, 10.6, 13.7 |
+| Cluster, threshold | 3.9, 4.1, 5.3 | 4.3, 4.1, 4.6 | 7.5, 7.3, 10.4 |
+
+## Wrong guesses
+
+- I first let a replica pass nothing once it lacked a retraction's version while the cluster had no list.
+  A rolling upgrade then lost parts in 2 of 5 runs. The nodes' check and the 15 minutes stay for that
+  case, in `unlisted_retractions.py`, which can go once no cluster has a node of 0.5.0.
+- The list was first read from a quorum. A node that lost its quorum just after the marker would have
+  stopped its stations for the whole outage, so it reads its own copy of the store.
+- A benchmark waited forever for a refusal. Its synthetic defect was within the threshold on a small bank.

@@ -2,20 +2,34 @@
 
     python -m benchmarks.history.backup_follower DIRECTORY PART_TYPE_COUNT
 
-One node has that many part types, of which one has versions.
+One node with SQLite has that many part types, of which one has versions.
 """
 
+import asyncio
 import sys
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from refbank.cli.backup_pass import BackupPass
+from refbank.server.cluster import keys
+from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 from refbank.testing.backup_follower import run_backup_follower
 
 RETRACTION_COUNT = 20
+
+
+async def copy_part_type(cluster_directory, part_type, part_type_count):
+    """Write to the store directly, since creating thousands one by one takes half an hour."""
+    store = SqliteStore((cluster_directory / "metadata.sqlite").absolute())
+    for name in (f"p{index}" for index in range(1, part_type_count)):
+        copy = msgspec.structs.replace(part_type, name=name, part_type_id=name)
+        puts = {keys.PART_TYPES + name: msgspec.json.encode(copy), keys.CATALOG_CHANGED: b"1"}
+        await store.transact(puts=puts)
+    await store.close()
 
 
 def upload_rows(client, sequence):
@@ -41,10 +55,10 @@ def measure_retractions(client, label, receipts):
 
 def main():
     directory, part_type_count = Path(sys.argv[1]), int(sys.argv[2])
-    with LocalCluster(directory / "cluster", 1, "etcd") as cluster:
+    with LocalCluster(directory / "cluster", 1) as cluster:
         client, config = cluster.create_client(), cluster.client_config_path
-        for index in range(part_type_count):
-            client.create_part_type(f"p{index}", 16, 10_000)
+        part_type = client.create_part_type("p0", 16, 10_000)
+        asyncio.run(copy_part_type(directory / "cluster", part_type, part_type_count))
         receipts = [upload_rows(client, index) for index in range(6 * RETRACTION_COUNT + 1)]
         client.wait_until_published(receipts[-1])
         for index in range(3):

@@ -57,6 +57,16 @@ cores). One run withdrew a row about every 0.3 s, and read the backup's disk aft
 
 All 243 confirmed withdrawals were on the disk at the time of the reply, and a restore kept them all.
 
+`python -m benchmarks.history.backup_follower DIRECTORY COUNT` on the same busy machine, with one
+SQLite node and three alternating rounds of 20 retractions:
+
+| Part types | Median reply without; with a follower | Start of the follower | Pass after one version |
+| --- | --- | --- | --- |
+| 30 | 0.03; 0.19 to 0.20 s | 1.2 to 2.2 s | 0.07 to 0.08 s |
+| 1,000 | 0.40 to 0.57; 0.48 and 0.69 s | 52 s at first, then 16 and 18 s | Not reached within the run's 200 s |
+| 3,000 | The node answered no upload for 60 s, before any follower ran | | |
+
+A start compares every part type, one request at a time. Decisions are copied meanwhile.
 
 ## Wrong guesses
 
@@ -71,4 +81,5 @@ All 243 confirmed withdrawals were on the disk at the time of the reply, and a r
 
 A decision that was reported as not backed up is lost with the cluster, unless a station or a disk
 has a copy. If a part type is deleted before the follower has copied a removal, `--undelete` brings
-it back without that removal.
+it back without that removal. A node that is cut off from its peers, but not from the follower, costs
+seconds for each request that the client sends to it; clients could rank such nodes last.

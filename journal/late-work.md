@@ -44,6 +44,32 @@ The rule alone makes every version pay 3 s and a second merge, and does nothing 
 each storage node reports a delay: that of its disk probe, or the round trip to its *fastest* peer, which is high only if its own link
 is congested. It is slow at four times a majority's delay, so a node that the majority needs is never avoided.
 
+## Results
+
+Three nodes with etcd on two to four cores of a busy machine, single runs. Two clients that prefer the faulty node upload 50 and 4,000 rows of 256
+dimensions, and wait for each publication. The fault begins during that load and lasts 30 s. Healthy, an acknowledgement takes 0.2 s and a publication
+1.6 s, so the targets are 10.4 and 13.2 s. Cells give the longest acknowledgement and publication, in seconds.
+
+| Fault | 0.5.0 | Now |
+| --- | --- | --- |
+| The merger's fsync takes 1.5 s | 3.2; 28.9 | 1.9; 4.6, and 3.9; 9.2 before manifests were forwarded |
+| The etcd leader's takes 0.5 s | | 0.8; 6.6 |
+| The merger's link has 2 Mbit/s | 0.2; 69 | 3.1; 5.7 |
+| It has 256 kbit/s | | 0.9; 10.4 |
+| A node receives 2 Mbit/s | | 7.5; 10.1, 4.8; 8.0 and 3.2; 6.3. Once **75.8**; 7.3 |
+| Five nodes: the merger's fsync takes 3 s, and another has 2 Mbit/s | | 3.2; 5.7 |
+| Five nodes: the merger's disk is full, and another's packets are dropped; the reverse | | 0.3; 4.4, and 5.5; 12.7 |
+| Five nodes: the merger opens no connection, and another disk is full | | 3.2; **25.8** |
+
+The 75.8 s did not recur under a trace. A request whose own connection loses packets, while probes are answered, would fit; a client now stays away from
+a node that has refused it for its link. The gains were not separated further.
+
+| Long merges, one core for each node | 0.5.0, by the testers | Now |
+| --- | --- | --- |
+| Scoring saturates the merger | Over 900 s | 161 s; 123 s without the load |
+| Scoring saturates all nodes | 764 s | 223 s |
+| The merger sends 1.5 Mbit/s after a merge of about 385 s | Over 902 s | 807 s |
+
 ## Wrong guesses
 
 - **Forwarding the ledger's requests would do.** Each wait for a publication ends by reading the manifest, which any node serves and a slow
@@ -51,6 +77,7 @@ is congested. It is slow at four times a majority's delay, so a node that the ma
 - **A slow link is only slow.** Dozens of replication streams overflowed its queue, and the node lost its heartbeats and its etcd leader. It then no
   longer knew that it was slow, and accepted an upload of 4 MB that took 27 s. Transfers now take turns, and lost heartbeats on a delayed link count as congestion.
   Transfers that began before the delay showed are not stopped, so heartbeats are still lost while replication exceeds the link's rate.
+- **A delay's cause stays the same.** A merger that had been starved for a moment, and then waited 35 s for a download, still reported a lack of CPU time. No busy node took over.
 - **One etcd timeout may end a merge.** With a slow node in the only majority, almost every merge ended so. Transactions are now repeated for 30 s.
 
 ## Not solved

@@ -1,16 +1,44 @@
+"""What a restore repeats of an old disk's split removals."""
+
 from types import SimpleNamespace
 
 from refbank.deployment.old_removals import _exclude_parts
-from refbank.protocol.ledger import Removal
+from refbank.protocol.ledger import (
+    PARTIAL_RETRACTION_AUTHOR,
+    PARTIAL_WITHDRAWAL_PREFIX,
+    Retraction,
+    Withdrawal,
+)
+from refbank.protocol.removals import convert_to_stored, unite_removals
 
 
-def create_withdrawal(row_indices, created_at=1.0):
-    fields = {"contribution_id": "c", "author": "alice", "reason": "r", "created_at": created_at}
-    return Removal(kind="withdrawal", row_indices=row_indices, **fields)
+def replace_parts(items):
+    removals = _exclude_parts(unite_removals(items), SimpleNamespace(removals=()))
+    return list(map(convert_to_stored, removals))
 
 
-def test_a_part_of_a_split_withdrawal_is_not_restored_as_a_second_request():
-    part, request = create_withdrawal((1,)), create_withdrawal((1, 2, 3))
-    other_request, entry = create_withdrawal((2,), 2.0), SimpleNamespace(removals=())
-    assert _exclude_parts([part, request, other_request], entry) == (request, other_request)
-    assert _exclude_parts([part], entry) == (part,)
+def create_withdrawal(author, *row_indices, withdrawn_at=1):
+    return Withdrawal(
+        contribution_id="c",
+        row_indices=row_indices,
+        withdrawn_by=author,
+        reason="r",
+        withdrawn_at=withdrawn_at,
+    )
+
+
+def test_a_part_of_a_withdrawal_is_repeated_only_without_its_request():
+    part = create_withdrawal(PARTIAL_WITHDRAWAL_PREFIX + "a", 1)
+    request = create_withdrawal("a", 1, 2)
+    assert replace_parts([part, request]) == [request]
+    assert replace_parts([part]) == [create_withdrawal("a", 1)]
+
+
+def test_another_request_for_some_of_the_same_rows_is_kept():
+    requests = [create_withdrawal("a", 1, 2), create_withdrawal("b", 1, withdrawn_at=2)]
+    assert replace_parts(requests) == requests
+
+
+def test_a_part_of_a_retraction_is_repeated_as_the_retraction():
+    (removal,) = replace_parts([create_withdrawal(PARTIAL_RETRACTION_AUTHOR, 1)])
+    assert isinstance(removal, Retraction) and removal.contribution_id == "c"

@@ -49,8 +49,19 @@ tests. Other work shared the machine.
 
 Its first version took 310 s, and 700 s with six copies on 8 cores. Each removal makes a node fit the
 screen for copies again, in time that grows with the square of the removed rows, so slower rounds
-left more rows for the next. With parts of 16 patches instead of 64, it takes 130 s.
+left more rows for the next. With parts of 16 patches instead of 64, it took 130 s; they now have 8.
 
 A faulty gain was held only while the bank was small, so the load holds uploads with `was_held`.
 Inspecting the calibration parts would let the removal guard rightly refuse one. So every inspected
 part is either near rows that nobody removes, or a large defect.
+
+It found that the guard made a new `"auto"` station refuse parts while a node ran 0.5.0, in 2 of 5
+runs under load.
+
+## Ports
+
+One run of the upgrade failed with "Address already in use". A cluster reserves its ports only while
+it is open, and the others drew theirs at random from 7,333. With 32 workers, that is about 3 draws a
+second, so a cluster of three nodes that is closed for 5 s loses a port in about 0.7% of cases. Tests
+now draw ports in turn, from one counter file. A range for each worker would be worse, because a
+test's second cluster would then often take the ports of its first.

@@ -127,7 +127,7 @@ def compute_longest_seconds(
 
 
 def format_gap_table(run_directories: Sequence[Path]) -> str:
-    """Return a Markdown table with the range of each fault's longest gaps over the runs."""
+    """Return a Markdown table with each run's longest gaps. A fault that broke P5 has none."""
     results: dict[str, list[dict[Measure, float]]] = defaultdict(list)
     for directory in run_directories:
         intervals = read_intervals(directory)
@@ -141,6 +141,6 @@ def format_gap_table(run_directories: Sequence[Path]) -> str:
     ]
     for name, runs in results.items():
         columns = [[run[measure] for run in runs] for measure in MEASURES]
-        cells = [f"{min(seconds):.1f} to {max(seconds):.1f}" for seconds in columns]
+        cells = [", ".join(f"{s:.1f}" for s in sorted(seconds)) for seconds in columns]
         lines.append(f"| `{name}` | {len(runs)} | {' | '.join(cells)} |")
     return "\n".join(lines)

@@ -41,9 +41,9 @@ PART_TYPE = PartType(
 )
 
 
-def write_draft(store, base, version, contributions, retractions, withdrawals=(), removals=()):
+def write_draft(store, base, version, *changes):
     """Return a manifest with a real ledger chunk, and placeholders for the other blobs."""
-    ledger = DraftLedger(store, base, version, contributions, retractions, withdrawals, 0, removals)
+    ledger = DraftLedger(store, base, version, *changes)
     vector_count = ledger.vector_count
     router, row_changes, shard = (store.blobs.write([b"%d/%d" % (version, i)]) for i in range(3))
     required_names = [field.name for field in msgspec.structs.fields(Manifest) if field.required]
@@ -54,6 +54,7 @@ def write_draft(store, base, version, contributions, retractions, withdrawals=()
         "contribution_count": len(ledger.is_retracted),
         "row_count": vector_count,
         "vector_count": vector_count,
+        "skipped_vector_id_count": ledger.skipped_id_count,
         "rows_digest": "",
         "level_radii": (),
         "ledger": store.blobs.write([ledger.encode_chunk(np.full(vector_count, np.inf))]),
@@ -141,8 +142,8 @@ class GroupNode:
 
     def create_services(self):
         async def build_draft(name, function, directory, part_type, *arguments, **options):
-            removals = options["withdrawals"], options["removals"]
-            draft = write_draft(self.archive.store, *arguments[:4], *removals)
+            changes = options["withdrawals"], options["min_vector_id"], options["removals"]
+            draft = write_draft(self.archive.store, *arguments[:4], *changes)
             await self.after_merge()
             return draft
 

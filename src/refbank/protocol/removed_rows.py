@@ -61,6 +61,9 @@ class RemovedRowsStatement(msgspec.Struct, frozen=True, kw_only=True):
     digest: str  # of the whole list, as IdRanges
     # From this version on, none holds a listed row. None while a removal awaits its merge.
     clean_version: int | None
+    # The `IdRanges.bounds` of the IDs that restores and recoveries have skipped. They are not in
+    # the list, which its holders keep for good: a restore of a newer backup brings their rows back.
+    skipped_bounds: tuple[int, ...] = ()
 
 
 class SignedRemovedRows(msgspec.Struct, frozen=True, kw_only=True):

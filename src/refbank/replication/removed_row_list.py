@@ -55,6 +55,13 @@ class RemovedRowList:
     def position(self) -> RemovalPosition | None:
         return None if self.statement is None else self.statement.position
 
+    @functools.cached_property
+    def _has_lost_removals(self) -> bool:
+        """Whether `ranges` names rows that the cluster of the newest list has not removed."""
+        if self.statement is None or self.ranges is self.signed_ranges:
+            return False
+        return bool(self.ranges - self.signed_ranges - IdRanges(self.statement.skipped_bounds))
+
     def may_be_in_version(self, lineage: Lineage, version: int) -> bool:
         """Return False if `version` of `lineage` is known to hold none of `ranges`."""
         if (statement := self.statement) is None or not self.ranges:
@@ -63,7 +70,7 @@ class RemovedRowList:
             statement.clean_version is None
             or version < statement.clean_version
             or statement.position.lineage != lineage
-            or self.ranges is not self.signed_ranges
+            or self._has_lost_removals
         )
 
     def add_list(self, signed: SignedRemovedRows, signed_ranges: IdRanges) -> RemovedRowList:

@@ -27,12 +27,14 @@ def _convert_to_ranges(table: ContributionTable) -> IdRanges:
     )
 
 
-def _list_retracted_ids(history: History) -> IdRanges:
-    """Include the IDs that a restore has skipped: a station may hold lost removals of those."""
-    table = history.get_table()
+def _list_skipped_ids(table: ContributionTable) -> IdRanges:
     stops = table["first_vector_id"] + table["row_count"]
-    skipped = IdRanges.from_ranges(np.append(0, stops)[:-1], table["first_vector_id"])
-    return _convert_to_ranges(table[table["retracted_version"] > 0]) | skipped
+    return IdRanges.from_ranges(np.append(0, stops)[:-1], table["first_vector_id"])
+
+
+def _list_retracted_ids(history: History) -> IdRanges:
+    table = history.get_table()
+    return _convert_to_ranges(table[table["retracted_version"] > 0])
 
 
 def _list_withdrawn_ids(history: History, withdrawals: Sequence[Withdrawal]) -> IdRanges:
@@ -94,13 +96,17 @@ async def read_removed_rows(
         unmerged = _convert_to_ranges(history.find_rows(list(tail.retracted_ids)))
         unmerged |= _list_withdrawn_ids(history, tail.withdrawals)
         ranges = base | _list_merged_ids(archive.store, after_version) | unmerged
+        skipped = _list_skipped_ids(history.get_table())
         has_head = head is None or history.get_manifest_digest(head.version) == head.digest
         if not has_head or discard_count != history.discard_count:
             raise UnavailableError(f"the history of part_type={name!r} has lost versions")
         # The history may be ahead of the snapshot, so its version is read after its rows.
         clean_version = None if unmerged else history.retracted_version
         statement = RemovedRowsStatement(
-            position=position, digest=ranges.digest, clean_version=clean_version
+            position=position,
+            digest=ranges.digest,
+            clean_version=clean_version,
+            skipped_bounds=tuple(skipped.bounds.tolist()),
         )
         return statement, ranges
 

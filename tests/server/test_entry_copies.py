@@ -76,6 +76,7 @@ def test_recovered_tail_lists_each_entry_once_and_keeps_two_that_share_a_sequenc
     values = RecoveredTails({"a": entries}).encode_values()
     assert values.pop(keys.format_sequence_key("a", "s", 1)) == msgspec.json.encode(old)
     del values[keys.format_removal_revision_key("a")]
+    del values[keys.REMOVAL_MARKERS + "a"]  # Without it, no node would list the removed rows.
     assert list(values.values()) == list(map(msgspec.json.encode, entries))
 
 

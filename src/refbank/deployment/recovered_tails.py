@@ -73,6 +73,7 @@ class RecoveredTails:
                     values.setdefault(key, msgspec.json.encode(entry))
             if not all(isinstance(entry, Contribution) for entry in entries):
                 values[keys.format_removal_revision_key(name)] = b"1"
+                values[keys.REMOVAL_MARKERS + name] = b"1"  # The recovered catalog may lack it.
         return values
 
 

@@ -4,6 +4,7 @@ import pytest
 
 from refbank.banks.version_numbers import compute_unused_vector_id
 from refbank.server.cluster import keys
+from refbank.server.cluster.part_types import skip_lost_versions
 from refbank.server.merging import drafts
 
 
@@ -27,3 +28,13 @@ async def test_a_node_that_is_ahead_of_the_cluster_has_its_vector_ids_skipped(
     await other.submit_rows(3)
     await other.publish_version()
     assert plan.call_args.args[4] >= compute_unused_vector_id(first_version) + 1_000_000
+
+
+@pytest.mark.parametrize(("value", "is_kept"), [(keys.RESTORE_HOLD, True), (b"1", False)])
+async def test_skipping_versions_ends_a_mergers_lock_but_not_that_of_a_restore(
+    nodes, value, is_kept
+):
+    """A station can present its head before the restore has loaded the part type."""
+    await nodes[0].coordinator.transact(puts={keys.HOLDS + "p": value})
+    await skip_lost_versions(nodes[0].coordinator, "p", 2**41)
+    assert (await nodes[0].read_record(keys.HOLDS + "p") is not None) == is_kept

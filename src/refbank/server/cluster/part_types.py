@@ -214,9 +214,9 @@ async def skip_lost_versions(
     The number is chosen as in a recovery, since the version's vector IDs are derived from it.
     With `republishes`, that version does not wait for a change of the ledger.
     """
-    key, head_key = keys.PART_TYPES + name, keys.HEADS + name
+    key, head_key, lock_key = keys.PART_TYPES + name, keys.HEADS + name, keys.HOLDS + name
     while True:
-        snapshot = await coordinator.transact(reads=[key, head_key])
+        snapshot = await coordinator.transact(reads=[key, head_key, lock_key])
         head = decode_head(snapshot.records, name)
         part_type = decode_part_type(snapshot.records, name)
         if not part_type or (head.next_version if head else part_type.first_version) > lost_version:
@@ -232,7 +232,9 @@ async def skip_lost_versions(
             puts |= {keys.PENDING + name: b"1"} if republishes else {}
         # Without its lease, a merge that has chosen its number cannot commit.
         conditions = {k: snapshot.get_revision(k) for k in (key, head_key)}
-        await coordinator.write_catalog(conditions, puts, [keys.LEASES + name, keys.HOLDS + name])
+        lock = snapshot.records.get(lock_key)
+        deletes = [] if lock and lock.value == keys.RESTORE_HOLD else [keys.LEASES + name, lock_key]
+        await coordinator.write_catalog(conditions, puts, deletes)
 
 
 async def configure_part_type(

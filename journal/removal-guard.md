@@ -39,7 +39,11 @@ mostly in random binary searches; in the order of the IDs, those take 92 ms inst
 
 A station keeps the union of all lists. Lost vector IDs are never issued again, so it goes on guarding
 rows whose removal a restore has lost. Its list then exceeds the cluster's, and no version counts as
-clean. The cluster's list therefore includes the skipped IDs, which ends that at the next removal.
+clean. The cluster's statement therefore names the skipped IDs, which ends that at the next removal.
+
+At first the list itself included them. That was wrong: "never issued again" does not mean "never
+valid again". After a restore of an old backup and then of a newer one, the gap's rows are back, but
+the union still named them, so the guard refused every part that needed one, for good.
 
 ## Full disks
 

@@ -5,8 +5,6 @@ settled ones.
 
 **Stations and clients**
 
-- Seen: with one load-balanced proxy as the only endpoint and a paused node, many parts that were scored on the
-  cluster were `not_inspected`, or took up to 7 s.
 - A running station may record no deletion if the name is created again between two of its polls.
 - A station without a stored floor may accept one false confirmation of a lost version that a scoring-only node still serves.
 

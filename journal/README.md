@@ -26,6 +26,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Scoring on nodes
 
+- [A hung node behind a load balancer](load-balancers.md)
 - [Sharing scoring time between credentials](fair-scheduling.md)
 - [How a query reaches every shard](fan-out.md)
 - [The fleet's bottleneck as it moved](fleet-bottlenecks.md)
@@ -45,6 +46,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Merging and storage
 
+- [A storm of uploads](upload-storms.md)
+- [Uploads in acknowledged pieces](resumable-uploads.md)
 - [Late work starts again elsewhere](late-work.md)
 - [An aged history: indexes and packs](aged-history.md)
 - [When a shard gets a new base](banks-compaction.md)
@@ -62,6 +65,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Removals and review
 
+- [The removal guard](removal-guard.md)
 - [One grow-only set of removals](removal-set.md)
 - [Earlier near copies of removed rows](earlier-copies.md)
 - [Bounded retractions](bounded-retractions.md)

@@ -5,11 +5,12 @@ settled ones.
 
 **Stations and clients**
 
-- A running station may record no deletion if the name is created again between two of its polls.
 - A station without a stored floor may accept one false confirmation of a lost version that a scoring-only node still serves.
 
 **Operations**
 
+- No node takes over a late merger if all its peers have already failed a merge of that version.
+- A campaign with `--previous-release` may report the refusal of a replica that lacks a retraction as a lost part.
 - Seen: `cluster up` and `remove-node` read every process's command line, and waited for minutes while an
   unrelated process was blocked in the kernel.
 - `leads-operator.md` lists a few platforms and sizes that have not run.

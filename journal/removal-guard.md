@@ -45,6 +45,13 @@ At first the list itself included them. That was wrong: "never issued again" doe
 valid again". After a restore of an old backup and then of a newer one, the gap's rows are back, but
 the union still named them, so the guard refused every part that needed one, for good.
 
+A recovery has the opposite gap. It gives up versions whose vector IDs the cluster then lacks, so no list
+can name their rows. A replica of such a version passed a defect for 26 s after the retraction of its lost
+contribution, until the bank was published again; with a part type that was created again empty, until
+its first version. Now no part passes on a version that the head check finds given up. The list's poll
+starts that check: with only the head polls, which back off in an outage, a station took 7 s. The cost is
+that replicas of a lost version pause until the next version, as the cluster's path already did.
+
 ## Full disks
 
 | Disks of 300 MB, three nodes with etcd | 0.5.0 | With the reserve |

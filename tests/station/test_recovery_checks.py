@@ -1,8 +1,11 @@
 """Passes on a recovery's new versions wait until the cluster has checked the stored heads."""
 
+import contextlib
+
 import pytest
 
 from refbank import Client, errors
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
 from refbank.station import epoch_checks, head_tracker
 from refbank.testing import LocalCluster
 
@@ -11,7 +14,8 @@ from .test_restores import import_vectors, recover_snapshot, take_snapshot
 
 @pytest.fixture
 def single_node_cluster(clientless_line, tmp_path):
-    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+    environment = {FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path)}
+    with LocalCluster(tmp_path / "cluster", 1, "etcd", environment=environment) as cluster:
         clientless_line.client = cluster.create_client()
         clientless_line.create_part_type()
         clientless_line.publish_vectors(clientless_line.sample_patches(2000))
@@ -105,6 +109,39 @@ def test_a_second_recovery_is_recognized_by_its_epoch(
             line.wait_until(has_new_version)
             assert verdicts[-1].reason.startswith("after a restore or a recovery")
         line.wait_until(lambda: has_new_version() and verdicts[-1].outcome == "pass")
+
+
+def test_no_part_passes_on_a_version_that_a_recovery_has_given_up(
+    clientless_line, single_node_cluster, tmp_path
+):
+    """The cluster lacks that version's vector IDs, so its list of removed rows cannot name them."""
+
+    def wait_for_refusal():
+        line.wait_until(
+            lambda: (station.inspect_part(defect).reason or "").startswith("after a restore or a")
+        )
+
+    line, cluster = clientless_line, single_node_cluster
+    good_part = line.export_bank()[:20]
+    defect = good_part.copy()
+    defect[0, :2] += 0.5 + (defect[0, :2] < 0.7)
+    take_snapshot(cluster, tmp_path / "snapshot")
+    receipt = import_vectors(line, defect[:1])
+    with contextlib.ExitStack() as held_merges:
+        with line.open_station(client=cluster.create_client(), scoring="local") as station:
+            station.wait_until_ready()
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            line.wait_until(lambda: station.inspect_part(defect).outcome == "pass")
+            station._components._heads.check_history(30)
+            held_merges.enter_context(hold_failpoint(tmp_path, f"merge-{line.part_type}"))
+            recover_snapshot(cluster, tmp_path / "snapshot")
+            line.client.retract_contribution(line.part_type, receipt.contribution_id, reason="bad")
+            wait_for_refusal()
+        with line.open_station(client=cluster.create_client(), scoring="local") as station:
+            wait_for_refusal()
+            held_merges.close()
+            line.wait_until(lambda: station.inspect_part(good_part).outcome == "pass")
+            assert station.inspect_part(defect).outcome == "fail"
 
 
 def test_a_recovery_of_release_0_5_is_recognized_by_its_first_version():

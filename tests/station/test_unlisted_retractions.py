@@ -64,7 +64,7 @@ def test_a_pass_is_checked_on_a_version_that_the_nodes_have_loaded(served_versio
 
 def open_tracker(directory):
     bank, binding = SimpleNamespace(part_type_id="p"), SimpleNamespace(identity=None)
-    tracker = removal_tracker.RemovalTracker(directory, bank, binding)
+    tracker = removal_tracker.RemovalTracker(directory, bank, binding, lambda head: None)
     tracker.trust_stored_list()
     return tracker
 

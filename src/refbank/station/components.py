@@ -97,7 +97,9 @@ class Components:
             stack.callback(self.binding.close)
             stack.callback(self._discard_foreign_floor, cluster_scorer)
             self._heads = HeadTracker(directory, client, part_type, station_id, self.binding)
-            self.removals = RemovalTracker(directory, self.bank, self.binding)
+            self.removals = RemovalTracker(
+                directory, self.bank, self.binding, self._heads.observe_head_epoch
+            )
             stack.callback(self.removals.close)
             self.paths = self._open_paths(cluster_scorer)
             stack.callback(self.paths.close)

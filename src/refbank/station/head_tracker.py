@@ -29,7 +29,7 @@ from refbank.system.conditions import InterruptibleCondition
 from refbank.timers import scale_timer
 
 _POLL_SECONDS = 10.0
-_REMOVAL_POLL_SECONDS = 1.0  # while no part passes for a removal that a restore has lost
+_REMOVAL_POLL_SECONDS = 1.0  # while a new epoch is unchecked, or a lost removal stops all passes
 _REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessary.
 # A plant's node that has kept its disk goes on naming a head that the storage nodes have lost.
 _CHECK_INTERVAL_SECONDS = 60.0
@@ -111,7 +111,7 @@ class HeadTracker:
 
     def observe_head(self, head: SignedHead) -> None:
         """Take a head from the replica's source. Never waits for the network or the disk."""
-        self._observe_epoch(get_head_epoch(read_statement(head)))
+        self.observe_head_epoch(read_statement(head))
         with self._changed:
             self._replica_head = (time.monotonic(), head)
             if self._heads and is_behind(head, self._heads[-1]) and self._lost is None:
@@ -156,6 +156,10 @@ class HeadTracker:
         with self._changed:
             self._is_requested = True
             self._changed.notify_all()
+
+    def observe_head_epoch(self, head: HeadStatement) -> None:
+        """Check the stored heads at once if the epoch is new. Never waits for any I/O."""
+        self._observe_epoch(get_head_epoch(head))
 
     def _observe_epoch(self, epoch: Epoch) -> None:
         if not self._epochs.is_known(epoch):
@@ -229,8 +233,8 @@ class HeadTracker:
     def _run_loop(self) -> None:
         has_failed = False
         while True:
-            is_blocked = self._awaits_epoch_check() or self._awaits_removals()
-            seconds = _REMOVAL_POLL_SECONDS if is_blocked else _POLL_SECONDS
+            is_urgent = self._epochs.unchecked or self._awaits_removals()
+            seconds = _REMOVAL_POLL_SECONDS if is_urgent else _POLL_SECONDS
             with self._changed:
                 self._changed.wait_for(
                     lambda: self._is_requested or self._is_stopping,
@@ -337,7 +341,7 @@ class HeadTracker:
         if self._client.get_cluster_identity() != self._binding.identity:
             self._check_cluster(timeout_seconds)
         if (statement := read_statement(head) if head else None) is not None:
-            self._observe_epoch(get_head_epoch(statement))
+            self.observe_head_epoch(statement)
         if not self._is_head_served or self._epochs.unchecked:
             self._needs_check = True
         if statement is None or statement.version != version:
@@ -363,8 +367,14 @@ class HeadTracker:
                 cluster_id = get_cluster_id(self._binding.identity)
                 self._removals.start_check(f"{cluster_id}/{head.signature}")
                 self.retractions.repeat_retractions(timeout_seconds)
-                self._removal_version = self.retractions.find_removal_version(timeout_seconds)
-                if math.isinf(self._removal_version):
+                # No list of removed rows can name the rows of a version that was given up.
+                statement = read_statement(head)
+                is_own = get_cluster_id(statement.cluster) == cluster_id
+                self._removal_version = max(
+                    self.retractions.find_removal_version(timeout_seconds),
+                    statement.version + 1 if is_own else 0,
+                )
+                if math.isinf(self._removal_version) or (is_own and head == self._heads[-1]):
                     continue  # The head stays stored, so that a restart waits too.
                 with self._changed:  # An adopted cluster numbers its versions from 1.
                     self._released_version = 0

@@ -55,7 +55,15 @@ class _StoredState(msgspec.Struct, frozen=True, kw_only=True):
 class RemovalTracker:
     """Thread-safe. It polls on the client's event loop, and writes on a thread of its own."""
 
-    def __init__(self, directory: Path, bank: PartTypeClient, binding: ClusterBinding) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        bank: PartTypeClient,
+        binding: ClusterBinding,
+        observe_polled_head: Callable[[HeadStatement], None],
+    ) -> None:
+        """`observe_polled_head` must not block. These polls are the first to see a recovery."""
+        self._observe_polled_head = observe_polled_head
         self._path, self._bank, self._binding = directory / REMOVED_ROWS_FILE_NAME, bank, binding
         self._changed, self._writer = InterruptibleCondition(), ThreadPool(1, "refbank-disk")
         self.views, self._rows = GuardedViews(), RemovedRowList()
@@ -221,6 +229,7 @@ class RemovalTracker:
             if answer.rows is not None:
                 self._add_list(*answer.rows)
             self.observe_head(answer.head)
+            self._observe_polled_head(answer.head)
         return all(position.epoch is None for position in self._required)
 
     def _record_poll(self, owner_ids: tuple[str | None, str]) -> None:

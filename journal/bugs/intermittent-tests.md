@@ -23,3 +23,10 @@ writer only gained an assertion.
 **A later second reading.** The test of a paused etcd only gained a wait. The mocks of
 `test_a_failed_export_keeps_the_previous_files` and `test_old_versions.py` follow the code, with the same
 assertions. The raw HTTP tests accept one kind of 503 for up to 180 s, and check the final answer as before.
+
+## An upload that never reached its failpoint
+
+`test_recovery_without_a_store_publishes_exactly_what_was_acknowledged` repeated an upload with a timeout of 1 s until
+a starting node crashed after its commit. Once, an attempt got a receipt, with the failpoint still armed and no
+acknowledgement in any log. By the code, a timeout had cancelled the handler during a transaction that committed, and
+the next attempt was a resend, which is correct. Fourteen repetitions did not show it. The test now sends one upload, and cancels it only after the crash.

@@ -1,5 +1,6 @@
 """Acknowledged data outlives the metadata store, on complete node processes."""
 
+import asyncio
 import functools
 import itertools
 import json
@@ -14,7 +15,8 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 
-from refbank import Client
+from refbank import AsyncClient, Client
+from refbank.concurrency import run_coroutine
 from refbank.errors import ConflictError, HeldForReviewError, NotFoundError, UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.credentials import read_claims
@@ -133,14 +135,28 @@ def delete_store(cluster):
 
 
 def submit_and_crash(cluster, armed_path, seed, sequence):
-    """Kill node 1 at a failpoint of an upload, and start it again."""
+    """Kill node 1 at a failpoint of an upload, and start it again.
+
+    The upload is cancelled only after the crash. A timeout could cancel its handler between the
+    commit and the failpoint, and the next attempt would then get the receipt.
+    """
+
+    async def submit_until_crash():
+        async with AsyncClient([cluster.endpoints[1]], cluster.admin_token) as client:
+            options = {"station_id": "s", "sequence": sequence, "skip_review": True, **LIMIT}
+            upload = asyncio.ensure_future(
+                client.submit_contribution("a", create_vectors(seed), **options)
+            )
+            while cluster.is_node_running(1):
+                await asyncio.wait([upload], timeout=0.05)
+                assert not upload.done(), f"the upload ended with {upload.result()}"
+            upload.cancel()
+            with pytest.raises(asyncio.CancelledError):
+                await upload
+
     armed_path.touch()
-    with Client([cluster.endpoints[1]], cluster.admin_token) as client:
-        while armed_path.exists():
-            with pytest.raises(UnavailableError):
-                options = {"sequence": sequence, "skip_review": True, "timeout_seconds": 1}
-                client.submit_contribution("a", create_vectors(seed), station_id="s", **options)
-    wait_until(lambda: not cluster.is_node_running(1))
+    run_coroutine(submit_until_crash())
+    assert not armed_path.exists()
     cluster.start_node(1)
 
 

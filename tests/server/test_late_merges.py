@@ -16,7 +16,8 @@ from refbank.server.concurrency import Signal, run_periodically
 from refbank.server.merging import decisions, leases, progress, publication
 from refbank.server.merging.progress import MergeTracker
 from refbank.server.merging.scheduler import MergeScheduler
-from refbank.server.workers.cpu_usage import CpuSample
+from refbank.server.workers import cpu_usage
+from refbank.server.workers.cpu_usage import CpuSample, IdleCores
 
 pytestmark = pytest.mark.timeout(120)
 STARVED = CpuSample(1.0, 8, cpu_seconds=0.5, queued_seconds=7.5)
@@ -208,3 +209,67 @@ def test_a_merge_that_waits_for_a_download_after_a_starved_call_is_not_starved(m
     assert tracker.is_starved
     clock.monotonic.return_value = 4.0
     assert tracker.is_late and not tracker.is_starved
+
+
+@pytest.fixture
+def record_samples(monkeypatch):
+    """Return a function that gives a tracker one sample a second, and returns its state."""
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(progress, "time", clock)
+    tracker = MergeTracker("p")
+
+    def record_samples(sample, count):
+        for _ in range(count):
+            clock.monotonic.return_value += 1.0
+            tracker.record_sample(sample)
+            tracker.update_urgency(clock.monotonic(), estimated_seconds=100)
+        return tracker
+
+    return record_samples
+
+
+def test_a_merge_is_not_late_once_it_has_its_cores_again(record_samples):
+    """Otherwise it is late without being starved, and a node without idle cores repeats it."""
+    tracker = record_samples(CpuSample(1.0, 8, cpu_seconds=2.6, queued_seconds=5.4), 30)
+    assert tracker.is_late and tracker.is_starved and not tracker.is_urgent
+    for _ in range(5):
+        assert not record_samples(HEALTHY, 1).is_late
+
+
+def test_a_merge_that_blocks_after_a_lack_of_cores_is_late(record_samples):
+    record_samples(STARVED, 2)
+    tracker = record_samples(CpuSample(1.0, 8, cpu_seconds=0.05, queued_seconds=0.0), 4)
+    assert tracker.is_late and not tracker.is_starved
+
+
+def test_only_a_long_lack_of_cores_restarts_a_long_call(record_samples):
+    record_samples(HEALTHY, 200)
+    assert not record_samples(STARVED, 20).is_urgent
+    assert record_samples(STARVED, 35).is_urgent
+
+
+def test_one_idle_sample_is_no_spare_capacity(monkeypatch):
+    clock, read_idle_seconds = SimpleNamespace(monotonic=Mock(return_value=0)), Mock(return_value=0)
+    monkeypatch.setattr(cpu_usage, "time", clock)
+    monkeypatch.setattr(cpu_usage, "count_available_cores", lambda: 4)
+    monkeypatch.setattr(IdleCores, "_read_idle_seconds", read_idle_seconds)
+    cores, flags = IdleCores(), []
+    for idle_count in (0, 3, 0, 3, 3):
+        clock.monotonic.return_value += 2
+        read_idle_seconds.return_value += 2 * idle_count
+        cores.update_share()
+        flags.append(cores.has_spare_capacity)
+    assert flags == [False, False, False, False, True]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the call starts again, with half of the CPU time"
+)
+def test_the_longest_merge_ends_in_time_if_scoring_saturates_every_node_midway(record_samples):
+    """A model with the real tracker. The merge is one call of 420 s, admission's limit."""
+    tracker = record_samples(HEALTHY, 200)
+    while not tracker.is_urgent:
+        record_samples(STARVED, 1)
+    sharing = CpuSample(1.0, 8, cpu_seconds=4.0, queued_seconds=4.0)
+    record_samples(sharing, round(420 / sharing.speed))
+    assert progress.time.monotonic() <= 900

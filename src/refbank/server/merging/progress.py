@@ -17,6 +17,8 @@ from refbank.server.workers.cpu_usage import CpuSample
 _STARTS = {"reducing": 0.05, "certifying": 0.6, "replicating": 0.9, "loading": 0.95}
 _SPEED_WINDOW_SECONDS = 5.0
 _SAMPLE_LIFETIME_SECONDS = 2.0  # A running call is sampled each second.
+# Raising the priority restarts the call, so a short lack of CPU time must not do it to a long one.
+_MAX_DISCARDED_PER_STARVED_SECOND = 4.0
 
 logger = logging.getLogger(__name__)
 
@@ -28,15 +30,19 @@ class MergeTracker:
         self._part_type, self.version = part_type, 0
         self.progress = MergeProgress()
         self._step_started_at = time.monotonic()
-        self.deadline = Deadline(self._step_started_at)
+        self._deadline = Deadline(self._step_started_at)
+        self._blocking_deadline = Deadline(self._step_started_at)  # Waits for a core count as work.
         self._starved_at = -math.inf  # of the last sample, if that was starved
         self.is_urgent = False
         self._speed = 1.0  # the recent share of the CPU time that its worker asks for
         self._work_seconds = 0.0
+        self._step_work_seconds = self._step_starved_seconds = 0.0  # of the step or tree task
 
     @property
     def is_late(self) -> bool:
-        return self.deadline.is_late(time.monotonic())
+        """A lag from a lack of CPU time counts only while that lack continues."""
+        deadline = self._deadline if self.is_starved else self._blocking_deadline
+        return deadline.is_late(time.monotonic())
 
     @property
     def is_starved(self) -> bool:
@@ -52,18 +58,28 @@ class MergeTracker:
     def start_step(self, step: str, expected_seconds: float | None = None) -> None:
         """`expected_seconds` is for a step that no worker runs."""
         self.progress = MergeProgress(step=step, fraction=_STARTS[step])
+        self._step_work_seconds = self._step_starved_seconds = 0.0
         if expected_seconds is not None:
             self._starved_at = -math.inf
-            self.deadline.start_step(expected_seconds, time.monotonic())
+            for deadline in self._deadline, self._blocking_deadline:
+                deadline.start_step(expected_seconds, time.monotonic())
+
+    def record_remote_work(self, seconds: float) -> None:
+        """Count a wait for another node's task that is not late."""
+        for deadline in self._deadline, self._blocking_deadline:
+            deadline.record_progress(seconds, time.monotonic())
 
     @contextlib.contextmanager
     def suspend_deadline(self) -> Iterator[None]:
         """The time inside the block counts neither as progress nor as a delay."""
-        lead_seconds, self.deadline.late_at = self.deadline.late_at - time.monotonic(), math.inf
+        leads = {d: d.late_at - time.monotonic() for d in (self._deadline, self._blocking_deadline)}
+        for deadline in leads:
+            deadline.late_at = math.inf
         try:
             yield
         finally:
-            self.deadline.late_at = time.monotonic() + min(lead_seconds, GRACE_SECONDS)
+            for deadline, lead_seconds in leads.items():
+                deadline.late_at = time.monotonic() + min(lead_seconds, GRACE_SECONDS)
 
     def start_tree(self, task_count: int) -> Callable[[], None]:
         """Return the function to call after each of the tree's tasks."""
@@ -72,6 +88,7 @@ class MergeTracker:
         def record_task() -> None:
             nonlocal finished_count
             finished_count += 1
+            self._step_work_seconds = self._step_starved_seconds = 0.0
             self.progress = MergeProgress(
                 step=f"reducing, {finished_count} of {task_count} tasks done",
                 fraction=start + (end - start) * finished_count / task_count,
@@ -82,13 +99,17 @@ class MergeTracker:
 
     def record_sample(self, sample: CpuSample) -> None:
         self._work_seconds += sample.work_seconds
+        self._step_work_seconds += sample.work_seconds
+        if sample.is_starved:
+            self._step_starved_seconds += sample.elapsed_seconds
         weight = 1 - math.exp(-sample.elapsed_seconds / _SPEED_WINDOW_SECONDS)
         self._speed += weight * (sample.speed - self._speed)
         self._starved_at = time.monotonic() if sample.is_starved else -math.inf
         # At the normal priority, another busy node would be no faster.
         is_sharing = self.is_urgent and sample.is_starved
         seconds = sample.elapsed_seconds if is_sharing else sample.work_seconds
-        self.deadline.record_progress(seconds, time.monotonic())
+        self._deadline.record_progress(seconds, time.monotonic())
+        self._blocking_deadline.record_progress(sample.runnable_seconds, time.monotonic())
 
     def update_urgency(self, age_seconds: float, estimated_seconds: float) -> None:
         """Once urgent, the merge stays so. `age_seconds` is that of its oldest entry."""
@@ -97,6 +118,8 @@ class MergeTracker:
             not self.is_urgent
             and self.is_starved
             and self.is_late
+            and self._step_work_seconds
+            <= _MAX_DISCARDED_PER_STARVED_SECOND * self._step_starved_seconds
             and should_raise_priority(age_seconds, remaining_seconds, self._speed)
         ):
             self.is_urgent = True

@@ -104,10 +104,10 @@ class TreeRunner:
                     if running[own]:
                         continue
                     deadline.start_step(own_seconds, started_at)
-                    if deadline.is_late(now := time.monotonic()):
+                    if deadline.is_late(time.monotonic()):
                         attempts.append(asyncio.create_task(dispatch_task(request)))
                         break
-                    tracker.deadline.record_progress(_POLL_SECONDS, now)
+                    tracker.record_remote_work(_POLL_SECONDS)
                 finished, _ = await asyncio.wait(attempts, return_when=asyncio.FIRST_COMPLETED)
                 if not attempts[0].done() and member in executors:
                     executors.remove(member)

@@ -32,6 +32,11 @@ class CpuSample:
         return self.cpu_seconds / min(max(thread_count, 1.0), self.core_count)
 
     @property
+    def runnable_seconds(self) -> float:
+        """Return for how long it ran or waited for a core, if its threads took turns."""
+        return min(self.cpu_seconds + self.queued_seconds, self.elapsed_seconds)
+
+    @property
     def speed(self) -> float:
         return min(self.work_seconds / self.elapsed_seconds, 1.0)
 
@@ -76,6 +81,7 @@ class IdleCores:
     def __init__(self) -> None:
         self._core_count = count_available_cores()
         self._sampled_at, self._idle_seconds = time.monotonic(), self._read_idle_seconds()
+        self._was_idle = True  # in the last sample
         self.has_spare_capacity = True  # A merge that started here would not be late.
 
     @staticmethod
@@ -90,4 +96,6 @@ class IdleCores:
             previous, self._idle_seconds = self._idle_seconds, self._read_idle_seconds()
             self._sampled_at += elapsed_seconds
             idle_count = (self._idle_seconds - previous) / elapsed_seconds
-            self.has_spare_capacity = MAX_SLOWDOWN * idle_count >= self._core_count
+            is_idle = MAX_SLOWDOWN * idle_count >= self._core_count
+            # One idle sample can be newer than the report of a starved merger on the same cores.
+            self.has_spare_capacity, self._was_idle = is_idle and self._was_idle, is_idle

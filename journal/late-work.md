@@ -32,7 +32,8 @@ rounds for good. A merger of 0.5.0 reports nothing, and keeps its own timeouts.
 
 **CPU time.** An unprivileged process cannot lower its niceness again. Pausing the scoring threads would lose no work, but
 does not cover request handling or other programs, so the call starts again in a worker without niceness. That loses the
-call's progress and yields about half of a saturated node. It happens only if the projected age exceeds 600 s, or the age 180 s.
+call's progress and yields about half of a saturated node. It happens only if the projected age exceeds 600 s, or the age 180 s, and the step has been starved for
+a quarter of the work that it would lose.
 
 **Downloads.** Racing two whole transfers halves the speed of a receiver whose own link is slow. A late read instead
 continues at another source from its offset, and each source's late rate is remembered for 5 minutes. On a slow link of its own,
@@ -80,10 +81,40 @@ a node that has refused it for its link. The gains were not separated further.
 - **A delay's cause stays the same.** A merger that had been starved for a moment, and then waited 35 s for a download, still reported a lack of CPU time. No busy node took over.
 - **One etcd timeout may end a merge.** With a slow node in the only majority, almost every merge ended so. Transactions are now repeated for 30 s.
 
+## Healthy merges were repeated
+
+A merge without any fault took 868 s on cores that other programs shared, against 353 s for 0.5.0 on quiet ones, and a second merger had started.
+That run was not repeated. A smaller one has three nodes with etcd, a capacity of 30,000, and two uploads of 160,000 random rows of 256 dimensions: a first version and
+a later one. The variants ran in turn, beside a test suite whose load fell over time, so wall times say little. Each cell is one run: wall seconds, CPU seconds of
+all nodes' processes, and in bold the additional mergers.
+
+| Cores | Version | 0.5.0 | The first rule | Now |
+| --- | --- | --- | --- | --- |
+| One for each node, busy | First | 29, 24 | 28, 24 | 29, 27 |
+| | Later | 32, 27 | 30, 26 | 32, 30 |
+| Four shared, busy | First | 35, 26; 17, 20 | 31, 27; 18, 19 | 21, 22; 17, 21 |
+| | Later | 39, 31; 23, 28 | 32, 39, **1**; 24, 27 | 25, 30; 20, 28 |
+| Four shared, half idle | First | 15, 28 | 10, 17 | 12, 21 |
+| | Later | 18, 36 | 16, 34 | 12, 24 |
+| Four shared with ten loops that spin for 8 s of every 10 | First | | 25, 23, **1** | 30, 24 |
+| | Later | | 40, 50, **1** | 38, 33 |
+
+CPU seconds vary by half between runs without a second merger, so only the count is firm: 3 of 8 versions on shared cores were merged twice, and now 0 of 8. One
+repetition began although the four cores were idle for only 1.5 s in all. Three causes were found in the code, and each has a test; their gains were not separated.
+
+- **The lag outlived its cause.** After starvation, one better sample made the merge "late, but not starved", which any node takes over, also on the same busy cores. A second
+  deadline now counts waits for a core as work, and only that one applies while the worker is not starved.
+- **The idle cores could be the merger's own**, just after its report. A node now needs two idle samples in a row.
+- **Past an age of 180 s, some starved seconds restarted the running call** at a higher priority, and discarded minutes of work. No run above is long enough for that.
+
+A merger that scoring saturates still loses its merge to an idle node: 48,000 rows were published after 25 s.
+
 ## Not solved
 
 - A client whose only endpoint is the slow node waits for that link, if replication saturates it.
 - If the only majority includes a saturated link, etcd keeps losing its leader, and nothing may be published until the load or the fault ends.
+  These two have no test. They depend on which packets a full queue drops, and at a rate that always fails, no implementation could pass.
+- If scoring saturates all nodes in the middle of a merge of 420 s, the call starts again at half speed, and the version takes over 15 minutes (a model in test_late_merges.py).
 
 ## The gap of 145 s
 

@@ -144,6 +144,39 @@ def test_no_part_passes_on_a_version_that_a_recovery_has_given_up(
             assert station.inspect_part(defect).outcome == "fail"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the nodes propose covering rows that only the station knows to be removed",
+)
+def test_good_parts_pass_on_the_cluster_after_the_loss_of_an_unpublished_retraction(
+    clientless_line, tmp_path
+):
+    line = clientless_line
+    environment = {FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path)}
+    with LocalCluster(tmp_path / "cluster", 1, "etcd", environment=environment) as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type(capacity=5000)
+        retracted_rows = line.sample_patches(2000)
+        receipt = import_vectors(line, retracted_rows)
+        version = line.publish_vectors(retracted_rows[:20] + 0.001)  # These cover the part too.
+        part = retracted_rows[:20]
+        take_snapshot(cluster, tmp_path / "snapshot")
+        with line.open_station(client=cluster.create_client()) as station:
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            with hold_failpoint(tmp_path, f"merge-{line.part_type}"):
+                line.client.retract_contribution(
+                    line.part_type, receipt.contribution_id, reason="bad"
+                )
+                line.wait_until(lambda: station._components.removals.get_removed_ids(version))
+                line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
+                recover_snapshot(cluster, tmp_path / "snapshot")
+            line.wait_until(lambda: line.get_head().version > version)
+            line.wait_until(lambda: (station.inspect_part(part).version or 0) > version)
+            station._components._heads.check_history(30)
+            assert station.inspect_part(part).reason is None
+
+
 def test_a_recovery_of_release_0_5_is_recognized_by_its_first_version():
     epochs = [epoch_checks.identify_epoch("c", None, v) for v in (7, 8, 1_800_000_000_000)]
     assert epochs[0] == epochs[1] == ("c", "0") != epochs[2]

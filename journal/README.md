@@ -124,6 +124,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Measurements and fault tests
 
+- [The independent check of removals, the follower and explicit identity](faults-removals-and-identity.md)
 - [Test speed](test-speed.md)
 - [The baseline](baseline.md)
 - [The history checker and the fault harness](faults-checker.md)

@@ -85,7 +85,7 @@ a node that has refused it for its link. The gains were not separated further.
 
 A merge without any fault took 868 s on cores that other programs shared, against 353 s for 0.5.0 on quiet ones, and a second merger had started.
 After the fixes below, that merge took 278 s, beside 351 s for 0.5.0 on other cores at the same time (one run each).
-That run was not repeated. A smaller one has three nodes with etcd, a capacity of 30,000, and two uploads of 160,000 random rows of 256 dimensions: a first version and
+A smaller workload has three nodes with etcd, a capacity of 30,000, and two uploads of 160,000 random rows of 256 dimensions: a first version and
 a later one. The variants ran in turn, beside a test suite whose load fell over time, so wall times say little. Each cell is one run: wall seconds, CPU seconds of
 all nodes' processes, and in bold the additional mergers.
 

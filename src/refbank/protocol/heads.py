@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 
 from refbank.errors import AuthenticationError, UnavailableError
+from refbank.protocol.channels import ChannelName, VersionPointer, select_pointer
 from refbank.protocol.credentials import read_public_key
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import PartType
@@ -42,6 +43,10 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     # Within one epoch, it rises with each acknowledged removal, merged or not; 0 before the first.
     # None whenever `epoch` is. See removed_rows.py.
     removal_revision: int | None = None
+    stable: VersionPointer | None = None  # None while that channel is the head
+
+    def get_pointer(self, channel: ChannelName) -> VersionPointer:
+        return select_pointer(VersionPointer(self.version, self.digest), self.stable, channel)
 
 
 class SignedHead(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from refbank.protocol.channels import VersionPointer
 from refbank.protocol.limits import (
     MAX_CAPACITY,
     MAX_CREDENTIAL_PART_TYPE_COUNT,
@@ -116,11 +117,12 @@ class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
         return self.group is None and not self.scoring
 
 
-class Replica(msgspec.Struct, frozen=True, kw_only=True):
+class Replica(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     url: str
     site: str
     version: int
     shards: tuple[int, ...]
+    stable_version: int | None = None  # that it has loaded for `stable`, if not `version`
 
 
 class Route(msgspec.Struct, frozen=True, kw_only=True):
@@ -132,6 +134,8 @@ class Route(msgspec.Struct, frozen=True, kw_only=True):
     replicas: tuple[Replica, ...]
     has_quorum: bool = False  # the answering node sees one, so no restore has replaced its cluster
     age_seconds: float | None = 0.0  # since a quorum last confirmed the version; None if none has
+    stable: VersionPointer | None = None  # None while that channel is the head
+    has_channels: bool = False  # No node runs release 0.5.0, which refuses a request's `channel`.
 
 
 class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

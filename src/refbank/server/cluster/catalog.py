@@ -14,6 +14,13 @@ from typing import TypeVar
 import msgspec
 
 from refbank.formats import decode_record
+from refbank.protocol.channels import (
+    NO_VERSION,
+    ChannelName,
+    ChannelState,
+    VersionPointer,
+    select_pointer,
+)
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
@@ -63,6 +70,10 @@ class Head(msgspec.Struct, frozen=True, kw_only=True):
     resize_step: int | None = None  # rows that the next version of a slow resize adds or evicts
     is_resize_postponed: bool = False  # The larger bank did not fit on a disk.
 
+    @property
+    def pointer(self) -> VersionPointer:
+        return VersionPointer(self.version, self.digest)
+
 
 class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     """The highest signed version of a part type that the cluster is known to have lost."""
@@ -80,6 +91,11 @@ def _may_follow(head: Head | None, earlier: Head) -> bool:
 def decode_head(records: Mapping[str, Record], part_type: str) -> Head | None:
     record = records.get(keys.HEADS + part_type)
     return msgspec.json.decode(record.value, type=Head) if record else None
+
+
+def decode_channel_state(records: Mapping[str, Record], part_type: str) -> ChannelState:
+    record = records.get(keys.CHANNELS + part_type)
+    return msgspec.json.decode(record.value, type=ChannelState) if record else ChannelState()
 
 
 def decode_part_type(records: Mapping[str, Record], name: str) -> PartType | None:
@@ -164,6 +180,7 @@ class Catalog:
         self._epoch_lineage: tuple[str, ...] = ()  # empty below FEATURE_LEVEL_0_6
         self._removal_listeners: list[Callable[[str], object]] = []
         self.heads: dict[str, Head] = {}
+        self.channels: dict[str, ChannelState] = {}
         self.rollbacks: dict[str, Rollback] = {}
         self.demands: dict[str, dict[str, float]] = {}
         self.rates: dict[str, dict[str, float]] = {}
@@ -209,6 +226,17 @@ class Catalog:
     def get_age_seconds(self) -> float | None:
         """Return the time since the last confirmation; None if this process has had none."""
         return None if self._confirmed_at is None else time.monotonic() - self._confirmed_at
+
+    def get_separate_stable(self, name: str) -> VersionPointer | None:
+        """Return None while `stable` is the head."""
+        state, head = self.channels.get(name), self.heads.get(name)
+        if state is None or head is None or state.stable == head.pointer:
+            return None
+        return state.stable
+
+    def get_channel_pointer(self, name: str, channel: ChannelName) -> VersionPointer:
+        head = self.heads[name].pointer if name in self.heads else NO_VERSION
+        return select_pointer(head, self.get_separate_stable(name), channel)
 
     def list_members(self) -> list[Member]:
         return list(self.members.values())
@@ -302,6 +330,7 @@ class Catalog:
             epoch=self.epoch,
             earlier_epochs=self._epoch_lineage[:-1],
             removal_revision=(marker.revision if marker else 0) if is_upgraded else None,
+            stable=self.get_separate_stable(part_type.name),
         )
 
     def _get_seal(self) -> Seal | None:
@@ -426,6 +455,7 @@ class Catalog:
         else:
             self._epoch_lineage = ()
         previous_heads, self.heads = self.heads, self._decode_prefix(keys.HEADS, Head)
+        self.channels = self._decode_prefix(keys.CHANNELS, ChannelState)
         self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
         self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
         self.rates = self._decode_prefix(keys.RATES, dict[str, float])

@@ -16,6 +16,7 @@ MEMBER_HISTORY = "catalog/member-history"  # the earlier revisions of MEMBERS; w
 REMOVED_MEMBERS = "catalog/removed-members"  # the last ones, which the voters notify
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
+CHANNELS = "catalog/channels/"  # absent while `stable` follows the head under the default policy
 CREATION_EPOCHS = "catalog/creation-epochs/"  # of the part types that were created after a recovery
 TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types
 FEATURE_LEVEL = "catalog/feature-level"  # that every member supports
@@ -60,6 +61,7 @@ def list_part_type_keys(part_type: str) -> list[str]:
     named = (
         PART_TYPES,
         HEADS,
+        CHANNELS,
         CREATION_EPOCHS,
         DEMANDS,
         RATES,

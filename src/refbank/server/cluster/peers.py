@@ -52,9 +52,10 @@ _ISOLATION_SECONDS = 10.0  # without a voter, after which a node accepts that it
 logger = logging.getLogger(__name__)
 
 
-class LoadedShards(msgspec.Struct, frozen=True):
+class LoadedShards(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     shards: tuple[int, ...]
+    stable_version: int | None = None  # as in Replica
 
 
 class NodeState(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,6 +3,8 @@ PYTHON ?= python3
 PYTEST_ARGUMENTS ?=
 # The output of benchmarks.verdicts.tile_features; without it, `make benchmark` skips those.
 FEATURES_DIRECTORY ?=
+# Likewise the output of benchmarks.real_bank.
+BANK_DIRECTORY ?=
 
 BIN := .venv/bin
 # One for each core, within the memory; see tests/plugins/scheduling.py.
@@ -13,7 +15,7 @@ unexport PYTHONDONTWRITEBYTECODE
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm benchmark lint
-.PHONY: install etcd chromium fault-tools kernels bytecode previous-release clean
+.PHONY: benchmark-rate install etcd chromium fault-tools kernels bytecode previous-release clean
 
 demo: install
 	$(BIN)/refbank demo
@@ -59,10 +61,19 @@ test-tutorial:
 SCORING := $(BIN)/python -m benchmarks.scoring.limits --row-count 2777
 SMALL_SCORING := $(SCORING) --part-type-count 1 --cores-per-node 1 --phases
 
-benchmark: install
+RATE := $(BIN)/python -m benchmarks.scoring.rate
+
+# The main number. It needs 24 cores.
+benchmark-rate: install
+ifdef BANK_DIRECTORY
+	$(RATE) --bank-directory $(BANK_DIRECTORY) --cores-per-node 16 --trial-seconds 30
+endif
+	$(RATE) --profile overlapping --cores-per-node 16
+	$(RATE)
+
+benchmark: install benchmark-rate
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[benchmark]'
 	taskset -c 0 $(BIN)/python -m benchmarks.search.one_core $(FEATURES_DIRECTORY:%=--features-directory %)
-	$(BIN)/python -m benchmarks.scoring.rate
 	$(SCORING)
 	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
 	$(SMALL_SCORING) --profile isotropic

@@ -1,11 +1,13 @@
 """The main number: the highest open-loop rate with p99 <= 100 ms and no refusal, for each core.
 
     python -m benchmarks.scoring.rate [--profile overlapping] [--node-count 1] [--cores-per-node 8]
+    python -m benchmarks.scoring.rate --bank-directory DIR --cores-per-node 16
 
 The nodes are pinned to their cores and use TLS; the load runs on the remaining cores. Each station
 has its own credential and client, lines of 6 cameras trigger at random times, the part types are
 unevenly busy, and merges run throughout. Every answer is compared with the other answers for that
 part and version, and a sample with a float64 scan. With `--directory`, later runs reuse the banks.
+`--bank-directory` has real features, from benchmarks/real_bank.py.
 
 To measure another release, run this file with that release's `src` directory as PYTHONPATH.
 """
@@ -26,12 +28,11 @@ import numpy as np
 import psutil
 
 from benchmarks.cluster import add_bank_options, create_scenario, open_cluster
+from benchmarks.scoring.rate_banks import Banks
 from benchmarks.scoring.rate_load import LINE_SIZE, OpenLoad, schedule_lines
 from refbank.search import ExactIndex
 from refbank.simulation.exactness import check_answers
 from refbank.simulation.report import compute_percentiles
-from refbank.simulation.uploading import fill_part_types
-from refbank.simulation.workloads import load_workload
 
 MAX_P99_MS = 100.0
 RATE_STEP, RATE_RESOLUTION = 1.3, 1.05
@@ -39,11 +40,11 @@ OVERLOAD_RATIO = 4
 RECOVERY_SECONDS = 3.0
 
 
-def measure_search_seconds(client, scenario, thread_count):
+def measure_search_seconds(client, banks, thread_count):
     """Return the thread time of each of 100 parts on the first bank, without a cluster."""
-    vectors = client.export_vectors(scenario.format_part_type(0))
+    vectors = client.export_vectors(banks.scenario.format_part_type(0))
     index = ExactIndex.build(vectors, thread_count=thread_count)
-    workload, seconds = load_workload(scenario, 0), []
+    workload, seconds = banks.load_workload(0), []
     for part in [workload.create_part(number // 2, number) for number in range(110)]:
         started_at = time.thread_time()
         index.search(part)
@@ -79,14 +80,14 @@ def simulate_queue_limit(search_seconds, core_count):
 
 
 @contextlib.contextmanager
-def run_merges(client, scenario):
+def run_merges(client, banks):
     """Upload to each part type in turn. Yield the list of published versions."""
-    is_stopped, versions = threading.Event(), []
+    is_stopped, versions, scenario = threading.Event(), [], banks.scenario
 
     def publish_contributions():
         for number in itertools.count():
             index, sequence = number % scenario.part_type_count, time.time_ns() // 10**6
-            workload = load_workload(scenario, index)
+            workload = banks.load_workload(index)
             receipt = client.submit_contribution(
                 scenario.format_part_type(index),
                 workload.create_upload(number, sequence),
@@ -124,7 +125,7 @@ class Trials:
         if self.results and next(reversed(self.results.values()))["refused"]:
             self.load.send_parts(0.2 * rate, RECOVERY_SECONDS)  # Clients forget the overload.
         cpu_seconds = self.read_cpu_seconds()
-        latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
+        _, latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
         served = latencies[np.isfinite(latencies)]
         percentiles, count = compute_percentiles(served), max(len(served), 1)
         self.results[rate] = result = {
@@ -153,7 +154,8 @@ def parse_options():
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add_bank_options(parser)
-    parser.add_argument("--part-type-count", type=int, default=2)
+    parser.add_argument("--bank-directory", type=Path, help="real features replace the profile")
+    parser.add_argument("--part-type-count", type=int, help="default: 2, or 1 of real features")
     parser.add_argument("--node-count", type=int, default=1)
     parser.add_argument("--cores-per-node", type=int, default=8)
     parser.add_argument("--trial-seconds", type=float, default=12)
@@ -170,21 +172,21 @@ def parse_options():
     return options
 
 
-def fill_banks(options, scenario, thread_count):
+def fill_banks(options, banks, thread_count):
     """Build the banks on all cores, once. Return the times of the bare search."""
     path = options.directory / "search-seconds.npy"
     if not path.exists():
         storage_count = min(options.node_count, 3) | 1
         scoring_count = max(options.node_count - storage_count, 0)
         with open_cluster(options, storage_count, scoring_node_count=scoring_count) as opened:
-            for index in range(scenario.part_type_count):
-                fill_part_types(scenario, opened[1], [index], min(thread_count, 8))
             client = opened[0].create_client()
-            np.save(path, measure_search_seconds(client, scenario, thread_count))
+            for index in range(banks.scenario.part_type_count):
+                banks.fill_part_type(client, opened[1], index, min(thread_count, 8))
+            np.save(path, measure_search_seconds(client, banks, thread_count))
     return np.load(path)
 
 
-def measure_rate(options, scenario, search_seconds, cores):
+def measure_rate(options, banks, search_seconds, cores):
     """Return the figures, and a message for each wrong answer."""
     size, core_count = options.cores_per_node, options.node_count * options.cores_per_node
 
@@ -195,12 +197,12 @@ def measure_rate(options, scenario, search_seconds, cores):
         os.sched_setaffinity(0, cores[core_count:])
         admin, figures = cluster.create_client(), {}
         initial_rate = options.initial_rate or 0.3 * core_count / search_seconds.mean()
-        with OpenLoad(admin, config, scenario, cores[core_count:]) as load:
+        with OpenLoad(admin, config, banks, cores[core_count:]) as load:
             process_ids = map(cluster.get_process_id, range(cluster.node_count))
             trials = Trials(load, process_ids, options.trial_seconds)
             for _ in range(1 if options.node_count == 1 else 3):  # Replicas follow the demand.
                 trials.run_trial(0.8 * initial_rate, "warm-up")
-            with run_merges(admin, scenario) as versions:
+            with run_merges(admin, banks) as versions:
                 if options.rates:
                     rate = max([0.0, *filter(trials.run_trial, options.rates)])
                 else:
@@ -228,15 +230,16 @@ def main():
     options, cores = parse_options(), sorted(os.sched_getaffinity(0))
     scenario = create_scenario(
         options,
-        part_type_count=options.part_type_count,
+        part_type_count=options.part_type_count or (1 if options.bank_directory else 2),
         upload_period_seconds=options.upload_period_seconds,
     )
+    banks = Banks(scenario, options.bank_directory)
     with tempfile.TemporaryDirectory(prefix="refbank-benchmark-") as directory:
         options.directory = options.directory or Path(directory)
-        search_seconds = fill_banks(options, scenario, len(cores))
+        search_seconds = fill_banks(options, banks, len(cores))
         if options.fill_only:
             return
-        violations, figures = measure_rate(options, scenario, search_seconds, cores)
+        violations, figures = measure_rate(options, banks, search_seconds, cores)
     print(*violations[:5], sep="\n")
     print("RESULT", *(f"{name}={value:.4g}" for name, value in figures.items()))
     sys.exit(bool(violations))

@@ -19,15 +19,7 @@ from threadpoolctl import threadpool_limits
 from refbank import AsyncClient
 from refbank.errors import UnavailableError
 from refbank.simulation.exactness import Answer
-from refbank.simulation.mixture import PROFILES, Profile
-from refbank.simulation.workloads import load_workload
 
-# Unlike the four profiles, and not for tuning.
-PROFILES.update(
-    sparse=Profile(3000, 6, 2.5, 1.0, 0.2, 0.3, 1.1),
-    layered=Profile(500, 20, 1.8, 1.0, 0.18, 0.8, 0.6),
-    broad=Profile(40, 48, 1.5, 1.0, 0.3, 0.45, 1.0),
-)
 LINE_SIZE, PARTS_PER_SECOND = 6, 2.0
 MAX_LINE_COUNT = 240  # Above their rate, the lines run faster.
 POOL_PART_COUNT = 96  # of each part type in each process
@@ -60,10 +52,11 @@ def assign_part_type(station_index, part_type_count):
 class Stations:
     """One process's stations. The cameras of a line are in different processes."""
 
-    def __init__(self, config, scenario, process_index):
+    def __init__(self, config, banks, process_index):
+        scenario = banks.scenario
         self.config, self.scenario, self.clients, self.fingerprints = config, scenario, {}, {}
         self.rng = np.random.default_rng([scenario.seed, process_index])
-        self.workloads = [load_workload(scenario, i) for i in range(scenario.part_type_count)]
+        self.workloads = [banks.load_workload(i) for i in range(scenario.part_type_count)]
         first = POOL_PART_COUNT * process_index
         numbers = range(first, first + POOL_PART_COUNT)
         self.pools = [[w.create_part(n // 2, n) for n in numbers] for w in self.workloads]
@@ -95,8 +88,8 @@ class Stations:
             try:
                 result = await self.score_part(station_index, pool_index)
             except UnavailableError:
-                return latencies.append(math.inf)
-            latencies.append(1000 * (time.monotonic() - scheduled_at))
+                return latencies.append((scheduled_at, math.inf))
+            latencies.append((scheduled_at, 1000 * (time.monotonic() - scheduled_at)))
             index, fingerprint = self.clients[station_index][1], hash(result.distances.tobytes())
             key = (index, pool_index, result.version)
             if self.fingerprints.setdefault(key, fingerprint) != fingerprint:
@@ -131,13 +124,13 @@ def serve_commands(pipe, core, *arguments):
 class OpenLoad:
     """A part is sent at its time, whatever became of the earlier ones."""
 
-    def __init__(self, admin, config, scenario, cores):
+    def __init__(self, admin, config, banks, cores):
         self.admin, self.rng, self.station_count = admin, np.random.default_rng(), 0
         self.answers, self.violations, self.pipes, self.processes = defaultdict(list), [], [], []
         context = multiprocessing.get_context("spawn")
         for index, core in enumerate(cores):
             pipe, child_pipe = context.Pipe()
-            arguments = (child_pipe, core, config, scenario, index)
+            arguments = (child_pipe, core, config, banks, index)
             self.processes.append(context.Process(target=serve_commands, args=arguments))
             self.processes[-1].start()
             self.pipes.append(pipe)
@@ -168,7 +161,10 @@ class OpenLoad:
         self.call_processes("connect_stations", tokens)
 
     def send_parts(self, rate, duration_seconds):
-        """Return each part's latency in ms, infinite for a refusal, and the clients' CPU time."""
+        """Return each part's time in s and latency in ms, and the clients' CPU time.
+
+        The latency of a refused part is infinite.
+        """
         arrivals, started_at = [[] for _ in self.pipes], time.monotonic() + 0.5
         for line, times in enumerate(schedule_lines(rate, duration_seconds, self.rng)):
             for station in range(line * LINE_SIZE, (line + 1) * LINE_SIZE):
@@ -180,4 +176,5 @@ class OpenLoad:
             self.violations += violations
             for answer in answers:
                 self.answers[answer.part_type].append(answer)
-        return np.concatenate([r[0] for r in results]), sum(r[3] for r in results)
+        times, latencies = np.transpose([pair for result in results for pair in result[0]])
+        return times - started_at, latencies, sum(result[3] for result in results)

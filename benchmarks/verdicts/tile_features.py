@@ -32,11 +32,12 @@ def normalize(image):
 
 
 @torch.inference_mode()
-def extract_resnet_patches(model, image):
-    """Return (784, 256): ResNet layers 2 and 3, smoothed and pooled to 128 channels each."""
+def extract_resnet_patches(model, image, is_pooled=True):
+    """Return ResNet layers 2 and 3, smoothed: (784, 1536), or pooled to 128 channels each."""
     layers = model(normalize(image), output_hidden_states=True).hidden_states[2:4]
     maps = [interpolate(avg_pool2d(layer, 3, 1, 1), 28, mode="bilinear") for layer in layers]
-    return np.hstack([adaptive_avg_pool1d(values[0].flatten(1).T, 128) for values in maps])
+    maps = [values[0].flatten(1).T for values in maps]
+    return np.hstack([adaptive_avg_pool1d(values, 128) for values in maps] if is_pooled else maps)
 
 
 def parse_name(path):
@@ -54,12 +55,16 @@ def list_paths(image_directory):
     }
 
 
+def assign_tiles(paths):
+    """Return the physical tile of each of the sorted `paths`. Its exposures have close frames."""
+    frames = [parse_name(path)[0] for path in paths]
+    return np.cumsum(np.diff(frames, prepend=frames[0]) > 100)
+
+
 def write_features(image_directory, output_directory, extract_patches):
     for kind, paths in list_paths(image_directory).items():
-        frames, exposures = np.transpose([parse_name(path) for path in paths])
-        # One tile's exposures have close frame numbers.
-        tile_indices = np.cumsum(np.diff(frames, prepend=frames[0]) > 100)
-        np.save(output_directory / f"tile_{kind}_sources.npy", [tile_indices, exposures])
+        exposures = [parse_name(path)[1] for path in paths]
+        np.save(output_directory / f"tile_{kind}_sources.npy", [assign_tiles(paths), exposures])
         features = [extract_patches(load_image(path)) for path in paths]
         np.save(output_directory / f"tile_{kind}.npy", features)
 

@@ -14,7 +14,7 @@ from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Retraction, Withd
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.replication.removed_row_list import RemovedRowList
 from refbank.search import ExactIndex
-from refbank.server.admission.backlog import PendingWork
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.distribution.removed_rows_reader import read_removed_rows

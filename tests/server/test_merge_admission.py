@@ -10,8 +10,9 @@ import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
-from refbank.server.admission.backlog import Backlog, PendingWork
+from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.storage.metadata import Record, TransactionResult
@@ -140,7 +141,7 @@ async def test_an_unreadable_tail_hides_no_other_part_type_from_the_scheduler():
     peers = SimpleNamespace(member=SimpleNamespace(group="main", voting=False))
     store = SimpleNamespace(read_cached=read_cached)
     backlog = Backlog(SimpleNamespace(catalog=catalog, peers=peers, store=store), 1)
-    await backlog.poll_backlog()
+    await backlog.poller.poll_backlog()
     assert backlog.pending["hood"].tail_revision == 1
 
 

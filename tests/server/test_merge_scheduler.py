@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from refbank.server.admission.backlog import PendingWork
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
 from refbank.server.merging import scheduler

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from refbank.protocol.manifests import encode_manifest
-from refbank.server.admission.backlog import PendingWork
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.merging import decisions

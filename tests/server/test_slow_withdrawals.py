@@ -13,7 +13,7 @@ from refbank.banks.verify import verify_version
 from refbank.errors import OverloadedError
 from refbank.protocol.ledger import ContributionQuery, Withdrawal
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
-from refbank.server.admission.backlog import PendingWork
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.merging import publication, removal_merge

@@ -14,7 +14,8 @@ import msgspec
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.messages import Credential
 from refbank.search import KernelCheckError, compile_kernels
-from refbank.server.admission.backlog import POLL_INTERVAL_SECONDS, Backlog
+from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.pending_work import POLL_INTERVAL_SECONDS
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader

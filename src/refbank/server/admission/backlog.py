@@ -1,4 +1,4 @@
-"""A storage node's polled view of pending work and leases, and admission control on it."""
+"""Admission control on the pending work of a storage group."""
 
 from __future__ import annotations
 
@@ -6,14 +6,11 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field, replace
-
-import msgspec
+from dataclasses import replace
 
 from refbank.banks.costs import estimate_version_seconds
-from refbank.errors import InvalidInputError, OverloadedError, RefbankError, UnavailableError
+from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.protocol.messages import PartType
 from refbank.quorum import compute_majority
 from refbank.server.admission.backlog_limits import (
@@ -26,46 +23,18 @@ from refbank.server.admission.backlog_limits import (
 )
 from refbank.server.admission.evictions import ScoreBank, select_sample_indices
 from refbank.server.admission.merge_costs import MergeCosts, has_near_zero_rows
+from refbank.server.admission.pending_work import PendingPoller, PendingWork
 from refbank.server.archive.archive import Archive
-from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.concurrency import SingleFlight, log_failure
+from refbank.server.concurrency import SingleFlight
 from refbank.server.ledger.tail import Tail
 from refbank.server.workers.pool import WorkerPool
-from refbank.storage.metadata import Record
-from refbank.timers import scale_timer
 from refbank.vectors import Vectors
 
-POLL_INTERVAL_SECONDS = scale_timer(0.5)
-_IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
-_MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
 _STUCK_SECONDS = 900.0  # An older backlog that no node merges does not limit other part types.
+# With more backlogs than this, those of the other part types are estimated at this interval.
+_MAX_FRESH_ESTIMATE_COUNT, _ESTIMATE_INTERVAL_SECONDS = 32, 1.0
 _EMPTY_TAIL = Tail()
-
-
-@dataclass
-class PendingWork:
-    """Times are those at which this node observed each state, on its monotonic clock."""
-
-    head_version: int
-    revision: int = 0
-    first_seen_at: float = field(default_factory=time.monotonic)
-    changed_at: float = field(default_factory=time.monotonic)
-    waiting_since: float = field(default_factory=time.monotonic)  # of the oldest upload
-    tail: Tail = field(default_factory=Tail)
-    tail_revision: int = 0
-    tail_read_at: float = 0.0
-    retry_seconds: float = 0.0  # the delay after this node's last failed merge
-    retry_at: float = 0.0
-    failure_count: int = 0  # of this node's merges
-    has_interrupted_removals: bool = False  # as in the head
-    lease: Record | None = None
-    lease_changed_at: float = field(default_factory=time.monotonic)
-    late_since: float = math.inf  # of the lease's holder, while this node could be faster
-
-    @property
-    def merger_id(self) -> str | None:
-        return self.lease.value.decode().partition("/")[0] if self.lease else None
 
 
 class Backlog:
@@ -85,55 +54,18 @@ class Backlog:
         self._score_bank = score_bank
         self._open_archive, self._is_single_host = open_archive, is_single_host
         self._coordinator, self._catalog = coordinator, coordinator.catalog
-        self.pending: dict[str, PendingWork] = {}
-        self._idle_poll_due_at = 0.0
+        self.poller = PendingPoller(coordinator)
         self._thread_count = merge_thread_count
         self._costs: dict[str, MergeCosts] = {}
         self._catalog.add_removal_listener(lambda name: self._costs.pop(name, None))
         self._samplings = SingleFlight()
-        self._waiting_counts: Counter[str] = Counter()
+        self._backlogs: dict[str, tuple[float, float]] = {}  # see _estimate_backlogs
+        self._estimated_at = -math.inf
         self.workers = WorkerPool()  # not that of the merges, which would delay admission
 
-    async def poll_backlog(self) -> None:
-        store, now, own = self._coordinator.store, time.monotonic(), self._coordinator.peers.member
-        if not self.pending and now < self._idle_poll_due_at:
-            return
-        storage_count = sum(member.group is not None for member in self._catalog.list_members())
-        self._idle_poll_due_at = now + storage_count / _IDLE_POLLS_PER_SECOND
-        names = [name for name, p in self._catalog.part_types.items() if p.group == own.group]
-        polled_keys = [keys.PENDING, keys.LEASES]
-        if len(names) <= _MAX_POLLED_PART_TYPE_COUNT:
-            polled_keys = [prefix + name for prefix in polled_keys for name in names]
-        result = await store.read_cached([keys.CATALOG_CHANGED, *polled_keys])
-        if own.voting:  # Heartbeats carry the catalog to the other nodes.
-            await self._coordinator.poll_catalog(result.get_revision(keys.CATALOG_CHANGED))
-        pending = {}
-        for name in names:
-            if not (revision := result.get_revision(keys.PENDING + name)):
-                continue
-            head, work = self._catalog.heads.get(name), self.pending.get(name)
-            if work is None or work.head_version != (head.version if head else 0):
-                work = PendingWork(head.version if head else 0)
-            # Uploads that wait for a sample are not a pause, after which a merge would start.
-            if work.revision != revision or self._waiting_counts[name]:
-                work.revision, work.changed_at = revision, now
-            if work.lease != (lease := result.records.get(keys.LEASES + name)):
-                work.lease, work.lease_changed_at = lease, now
-            # A long tail is reread less often, so that the cost stays linear in its length.
-            is_due = now - work.tail_read_at > len(work.tail.contributions) / 300
-            if work.tail_revision != revision and is_due:
-                try:
-                    records = (await store.read_cached([keys.format_entry_prefix(name)])).records
-                    work.tail = Tail.decode(records, name)
-                    work.tail_revision, work.tail_read_at = revision, now
-                except (UnavailableError, msgspec.DecodeError) as error:  # The others still merge.
-                    log_failure(f"reading the tail of {name}", error)
-            if work.tail_revision == revision and not work.tail.contributions:
-                # Removals and resizes yield to an upload, however long they have run.
-                work.waiting_since = now
-            work.has_interrupted_removals = bool(head and head.has_interrupted_removals)
-            pending[name] = work
-        self.pending = pending
+    @property
+    def pending(self) -> dict[str, PendingWork]:
+        return self.poller.pending
 
     def _get_costs(self, part_type: PartType) -> MergeCosts:
         name = part_type.name
@@ -171,14 +103,26 @@ class Backlog:
 
     def _estimate_backlogs(self) -> dict[str, tuple[float, float]]:
         """Return the least and the largest duration of the next merge of the group's part types."""
-        part_types = {name: costs.part_type for name, costs in self._costs.items()}
-        part_types |= {n: p for n in self.pending if (p := self._catalog.part_types.get(n))}
-        backlogs = {}
-        for name, part_type in part_types.items():
-            context = self._create_context(part_type)
-            if context.age_seconds < _STUCK_SECONDS or self.pending[name].lease:
-                backlogs[name] = self._get_costs(part_type).get_uploads().estimate_range(context)
-        return backlogs
+        now, count = time.monotonic(), max(len(self._costs), len(self.pending))
+        is_recent = now - self._estimated_at < _ESTIMATE_INTERVAL_SECONDS
+        if not is_recent or count <= _MAX_FRESH_ESTIMATE_COUNT:
+            self._backlogs, self._estimated_at = {}, now
+            for name in {*self._costs, *self.pending}:
+                self._update_estimate(name)
+        return self._backlogs
+
+    def _update_estimate(self, name: str) -> None:
+        """Also drop the costs of a part type that has no backlog."""
+        costs = self._costs.get(name)
+        part_type = self._catalog.part_types.get(name, costs.part_type if costs else None)
+        if part_type is None:
+            return
+        context = self._create_context(part_type)
+        if context.age_seconds < _STUCK_SECONDS or self.pending[name].lease:
+            self._backlogs[name] = self._get_costs(part_type).get_uploads().estimate_range(context)
+            is_in_use = name in self.pending or self.poller.waiting_counts[name]
+            if not (is_in_use or any(self._backlogs[name])):
+                del self._backlogs[name], self._costs[name]
 
     def estimate_merger_loads(self) -> dict[str | None, float]:
         """Return the estimated duration of the running merges, by the ID of their node."""
@@ -209,7 +153,7 @@ class Backlog:
 
     def _decide_admission(self, archive: Archive, upload: PendingUpload) -> AdmissionDecision:
         if archive.name not in self.pending:
-            self._idle_poll_due_at = 0.0
+            self.poller.expect_work()
         uploads = self._get_costs(archive.part_type).get_uploads()
         verdict = uploads.decide_admission(upload, self._create_group_context(archive.part_type))
         if verdict.should_sample or verdict.needs_sample:
@@ -274,11 +218,11 @@ class Backlog:
             share = await costs.measure_share(archive, sample, len(vectors))
             upload = replace(upload, entering_share=share)
         if (verdict := self._decide_admission(archive, upload)).needs_sample:
-            self._waiting_counts[name] += 1
+            self.poller.waiting_counts[name] += 1
             try:
                 upload = await self._sample_upload(archive, upload, vectors)
             finally:
-                self._waiting_counts[name] -= 1
+                self.poller.waiting_counts[name] -= 1
             verdict = self._decide_admission(archive, upload)
         if verdict.own_seconds > MAX_UPLOAD_SECONDS and not math.isnan(upload.pair_seconds):
             raise InvalidInputError(
@@ -289,6 +233,7 @@ class Backlog:
         if verdict.refusal:
             raise _create_refusal(name, verdict)
         self._get_costs(archive.part_type).reserve_upload(contribution_id, upload, time.monotonic())
+        self._update_estimate(name)
 
 
 def _create_refusal(name: str, verdict: AdmissionDecision) -> OverloadedError:

@@ -5,7 +5,8 @@ from __future__ import annotations
 from collections import defaultdict
 
 from refbank.protocol.ledger import Receipt
-from refbank.server.admission.backlog import Backlog, PendingWork
+from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging.decisions import LEASE_SECONDS
 from refbank.server.merging.drafts import DraftBuilder

@@ -12,7 +12,8 @@ import time
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member
-from refbank.server.admission.backlog import Backlog, PendingWork
+from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.peers import rank_members
@@ -125,7 +126,7 @@ class MergeScheduler:
 
     async def start_merges(self) -> None:
         try:
-            await self._backlog.poll_backlog()
+            await self._backlog.poller.poll_backlog()
         finally:  # A node with a slow link may fail to poll.
             self._update_lateness()
         pending = sorted(self._backlog.pending.items(), key=lambda item: item[1].first_seen_at)

@@ -68,10 +68,3 @@ def test_a_refusal_needs_an_earlier_removal_and_an_uncovered_patch(line):
     assert list_promises(line) == ["P5"]
     line.judge_part(1, threshold=1e9, **refusal)
     assert list_promises(line) == ["P5", "P5"]
-
-
-def test_only_an_outage_excuses_a_missing_list(line):
-    line.judge_part(1, threshold=1e9, outcome="not_inspected", lacks_removed_rows=True)
-    assert list_promises(line) == ["P5"]
-    line.record_event(events.LineOutage, started_at=0.0, **PART_TYPE)
-    assert list_promises(line) == []

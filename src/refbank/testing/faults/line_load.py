@@ -92,7 +92,6 @@ def _inspect_part(
         seconds_since_confirmation=verdict.seconds_since_confirmation,
         is_unlike_calibration=has_defect and "unlike the calibration" in reason,
         needs_removed_rows=reason.startswith(REFUSAL_PREFIX),
-        lacks_removed_rows="no node has sent their list" in reason,
     )
 
 

@@ -114,6 +114,14 @@ class WithdrawalCall(_Event, frozen=True, kw_only=True):
     is_acknowledged: bool
 
 
+class BatchWithdrawalCall(_Event, frozen=True, kw_only=True):
+    """Recorded before the call is sent. It selects rows of any upload, also of a later one."""
+
+    part_type: str
+    station_id: str
+    approval: Approval
+
+
 class ResizeCall(_Event, frozen=True, kw_only=True):
     """Recorded before the call is sent."""
 
@@ -162,7 +170,6 @@ class Verdict(_Event, frozen=True, kw_only=True):
     seconds_since_confirmation: float | None = None
     is_unlike_calibration: bool = False  # The load made the part so, and `reason` says so.
     needs_removed_rows: bool = False  # `reason` says that it passes only because of those.
-    lacks_removed_rows: bool = False  # `reason` says that no node has sent their list.
 
 
 class HeldOutParts(_Event, frozen=True, kw_only=True):
@@ -294,6 +301,7 @@ PartTypeEvent = (
     | HeldListing
     | RetractionCall
     | WithdrawalCall
+    | BatchWithdrawalCall
     | ResizeCall
     | Publication
     | Score

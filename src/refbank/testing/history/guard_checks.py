@@ -73,15 +73,6 @@ def _score_without_rows(
     return float(compute_nearest_distances(patches, bank.rows[~is_removed]).max())
 
 
-def _widen_call(call: RemovalCall) -> RemovalCall:
-    """An approval selects rows that the call does not list, at most its whole contribution."""
-    if isinstance(call, RetractionCall) or call.approval is None:
-        return call
-    return RetractionCall(
-        part_type=call.part_type, contribution_id=call.contribution_id, is_acknowledged=False
-    )
-
-
 def check_removal_guard(
     history: PartTypeHistory, quorum_changes: Sequence[QuorumChange]
 ) -> Iterator[Violation]:
@@ -89,6 +80,7 @@ def check_removal_guard(
     calls: list[RemovalCall] = [
         *history.list_events(RetractionCall),
         *history.list_events(WithdrawalCall),
+        *history.resolve_batch_withdrawals(),
     ]
     restore_times = [restore.recorded_at for restore in history.list_events(Restore)]
     list_outages = functools.cache(functools.partial(_list_outages, history, quorum_changes))
@@ -100,8 +92,6 @@ def check_removal_guard(
         due_at, ended_at = verdict.started_at - MAX_GUARD_SECONDS, verdict.recorded_at
         outages = list_outages(verdict.station_id)
         is_connected = not any(start <= ended_at and due_at <= end for start, end in outages)
-        if verdict.lacks_removed_rows and is_connected:
-            yield Violation("P5", f"{prefix} lacks the list of removed rows without an outage")
         try:
             score_part = functools.partial(
                 _score_without_rows, verdict, history.snapshots[version], build_bank(version)
@@ -109,7 +99,7 @@ def check_removal_guard(
         except InconsistentSnapshotError:  # The checks of P1 report it.
             continue
         if verdict.needs_removed_rows:
-            score = score_part(_widen_call(c) for c in calls if c.recorded_at <= ended_at)
+            score = score_part(c for c in calls if c.recorded_at <= ended_at)
             if score is None or score * (1 + RELATIVE_TOLERANCE) <= threshold:
                 yield Violation("P5", f"{prefix} lost a part that needs no removed row")
         elif verdict.outcome == "pass" and is_connected:

@@ -6,17 +6,14 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
-from refbank.protocol.ledger import Receipt, compute_contribution_id
+from refbank.protocol.ledger import Receipt
 from refbank.testing.history.events import (
     Acknowledgement,
     Publication,
     QuorumChange,
     RetractionCall,
     Snapshot,
-    Submission,
     WithdrawalCall,
-    compute_rows_digest,
-    unpack_array,
 )
 from refbank.testing.history.model import PartTypeHistory, Violation
 
@@ -43,16 +40,8 @@ def check_receipts(history: PartTypeHistory) -> Iterator[Violation]:
 def _list_requested_rows(history: PartTypeHistory) -> dict[str, set[int]]:
     """Return by contribution ID the row indices that any withdrawal may have selected."""
     rows: dict[str, set[int]] = defaultdict(set)
-    calls = defaultdict(list)
-    for call in history.list_events(WithdrawalCall):
+    for call in [*history.list_events(WithdrawalCall), *history.resolve_batch_withdrawals()]:
         rows[call.contribution_id].update(call.row_indices)
-        calls[call.contribution_id].append(call)
-    for event in history.list_events(Submission) if calls else ():
-        digest = compute_rows_digest(unpack_array(event.vectors))
-        identifier = compute_contribution_id(event.part_type, event.station_id, digest)
-        for call in calls.get(identifier, ()):
-            if event.origins is not None and call.approval is not None:
-                rows[identifier].update(event.origins.list_rows(call.approval))
     return rows
 
 

@@ -11,7 +11,10 @@ from typing import TypeVar
 
 import numpy as np
 
+from refbank.protocol.ledger import compute_contribution_id
+from refbank.protocol.origins import Origins
 from refbank.testing.history.events import (
+    BatchWithdrawalCall,
     HeldListing,
     ManifestRead,
     PartTypeEvent,
@@ -20,6 +23,7 @@ from refbank.testing.history.events import (
     ReviewState,
     Snapshot,
     Submission,
+    WithdrawalCall,
     compute_rows_digest,
     unpack_array,
 )
@@ -102,6 +106,44 @@ class PartTypeHistory:
 
     def list_events(self, event_type: type[E]) -> list[E]:
         return [event for event in self._events if isinstance(event, event_type)]
+
+    def resolve_batch_withdrawals(self) -> list[WithdrawalCall]:
+        """Return a call for the rows of each withdrawn approval in each submission of its station.
+
+        None counts as acknowledged, since the submission may never be.
+        """
+        calls = [call for call in self.list_events(WithdrawalCall) if call.approval is not None]
+        batches = self.list_events(BatchWithdrawalCall)
+        station_ids: dict[str, str] = {}  # by contribution ID
+        origins: dict[str, list[Origins]] = defaultdict(list)
+        for event in self.list_events(Submission) if calls or batches else ():
+            digest = compute_rows_digest(unpack_array(event.vectors))
+            identifier = compute_contribution_id(event.part_type, event.station_id, digest)
+            station_ids[identifier] = event.station_id
+            origins[identifier] += [event.origins] if event.origins else []
+        requests: dict[str | None, list[WithdrawalCall | BatchWithdrawalCall]] = defaultdict(list)
+        for call in calls:
+            requests[station_ids.get(call.contribution_id)].append(call)
+        for batch in batches:
+            requests[batch.station_id].append(batch)
+        resolved: list[WithdrawalCall] = []
+        for identifier, station_id in station_ids.items():
+            for item, request in itertools.product(origins[identifier], requests[station_id]):
+                assert request.approval is not None
+                is_named = getattr(request, "contribution_id", None) == identifier
+                select_rows = item.list_rows if is_named else item.find_batch_rows
+                if indices := select_rows(request.approval):
+                    resolved.append(
+                        WithdrawalCall(
+                            part_type=request.part_type,
+                            recorded_at=request.recorded_at,
+                            contribution_id=identifier,
+                            row_indices=tuple(indices),
+                            approval=None,
+                            is_acknowledged=False,
+                        )
+                    )
+        return resolved
 
     def list_version_skips(self) -> list[Restore | Recovery]:
         return [event for event in self._events if isinstance(event, Restore | Recovery)]

@@ -26,6 +26,7 @@ from refbank.protocol.ledger import (
     compute_contribution_id,
 )
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import HeldContribution
 from refbank.protocol.scores import ScoreResult
 from refbank.protocol.withdrawals import RowSelection
@@ -186,6 +187,16 @@ class RecordingClient(Client):
             if item.contribution_id in result.contribution_ids:
                 record_call(item, is_acknowledged=True)
         return result
+
+    def record_withdrawn_approval(
+        self, part_type: str, station_id: str, approval: Approval, **options: Any
+    ) -> None:
+        self._record_event(
+            events.BatchWithdrawalCall(
+                part_type=part_type, station_id=station_id, approval=approval
+            )
+        )
+        super().record_withdrawn_approval(part_type, station_id, approval, **options)
 
     def score_patches(self, part_type: str, patches: ArrayLike, **options: Any) -> ScoreResult:
         call: dict[str, Any] = {

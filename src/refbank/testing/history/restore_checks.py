@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from refbank.testing.history.events import (
     Acknowledgement,
+    BatchWithdrawalCall,
     ManifestRead,
     PartTypeEvent,
     Recovery,
@@ -48,7 +49,7 @@ def _list_surviving_events(
                 return restore.keeps_reviews and event.decision == "reject"
             case Restore() | Recovery():
                 return event.first_version <= version
-        return isinstance(event, Submission | ResizeCall)
+        return isinstance(event, Submission | ResizeCall | BatchWithdrawalCall)
 
     # The backup's unpublished writes bind the restored cluster from its start.
     writes: list[PartTypeEvent] = []

@@ -135,8 +135,8 @@ def _check_availability(
     paths: dict[tuple[str, int], str | None] = {}
     for verdict in verdicts:
         key = verdict.station_id, verdict.process_id
-        is_guarded = verdict.needs_removed_rows or verdict.lacks_removed_rows
-        is_rejected = verdict.is_unlike_calibration or is_guarded  # Other checks justify these.
+        # Other checks justify these two.
+        is_rejected = verdict.is_unlike_calibration or verdict.needs_removed_rows
         if verdict.outcome != "not_inspected" or (is_rejected and verdict.score):
             paths[key] = verdict.scoring
         elif paths.get(key) == "local" and not any(

@@ -5,7 +5,6 @@ settled ones.
 
 **Stations and clients**
 
-- A station that has just restarted on a version that a recovery gave up may pass parts on it until its first head check.
 - A station without a stored floor may accept one false confirmation of a lost version that a scoring-only node still serves.
 
 **Operations**

@@ -144,6 +144,46 @@ def test_no_part_passes_on_a_version_that_a_recovery_has_given_up(
             assert station.inspect_part(defect).outcome == "fail"
 
 
+@pytest.mark.parametrize("case", ["unchecked", "outage"])
+def test_a_restarted_station_passes_no_part_on_a_given_up_version(
+    clientless_line, single_node_cluster, tmp_path, monkeypatch, case
+):
+    def refuse_request(*_, **__):
+        raise errors.UnavailableError("no response")
+
+    def inspect_defect():
+        verdicts.append(station.inspect_part(defect))
+        return (verdicts[-1].reason or "").startswith("after a restore or a")
+
+    def open_station():
+        return line.open_station(
+            client=cluster.create_client(), scoring="local", trust_stored_version=True
+        )
+
+    line, cluster, verdicts = clientless_line, single_node_cluster, []
+    defect = line.export_bank()[:20]
+    defect[0, :2] += 0.5 + (defect[0, :2] < 0.7)
+    take_snapshot(cluster, tmp_path / "snapshot")
+    receipt = import_vectors(line, defect[:1])
+    with open_station() as station:
+        station.wait_until_ready()
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        line.wait_until(lambda: station.inspect_part(defect).outcome == "pass")
+        station._components._heads.check_history(30)
+    with hold_failpoint(tmp_path, f"merge-{line.part_type}"):
+        recover_snapshot(cluster, tmp_path / "snapshot")
+        line.client.retract_contribution(line.part_type, receipt.contribution_id, reason="bad")
+        if case == "unchecked":
+            monkeypatch.setattr(Client, "check_signed_head", refuse_request)
+        else:
+            with open_station() as station:
+                station._components._heads.check_history(30)
+            cluster.kill_node(0)
+        with open_station() as station:
+            line.wait_until(lambda: inspect_defect() or verdicts[-1].outcome == "pass")
+    assert {verdict.outcome for verdict in verdicts} == {"not_inspected"}
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

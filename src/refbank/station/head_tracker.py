@@ -55,6 +55,11 @@ def lacks_removal(observed: SignedHead, stored: SignedHead) -> bool:
     return is_same_cluster and new.retracted_version < (old.retracted_version or 0)
 
 
+def _is_same_bank(first: SignedHead, second: SignedHead) -> bool:
+    heads = map(read_statement, (first, second))
+    return len({(get_cluster_id(h.cluster), h.part_type.part_type_id) for h in heads}) == 1
+
+
 def add_head(
     heads: Sequence[SignedHead], observed: SignedHead, previous_digest: str | None
 ) -> list[SignedHead]:
@@ -94,6 +99,10 @@ class HeadTracker:
         self._released_version = read_statement(self._heads[0]).version if self._heads else 0
         self._lost: tuple[HeadStatement, str] | None = None  # with the cluster's message
         self._removal_version = 0.0  # the first with the removals that a restore had lost
+        self._given_up_path = directory / "given-up-version"
+        given_up = read_state_file(self._given_up_path, SignedHead)
+        if given_up and self._heads and _is_same_bank(given_up, self._heads[-1]):
+            self._removal_version = read_statement(given_up).version + 1
         self._epochs = EpochChecks(list(map(read_statement, self._heads)))
         self._needs_check = self._is_requested = True
         self._is_head_served = False  # The last request got the newest stored head, or a later one.
@@ -168,23 +177,27 @@ class HeadTracker:
                 self._is_requested = True
                 self._changed.notify_all()
 
-    def _awaits_epoch_check(self) -> bool:
-        """Return whether a restore or a recovery may have lost a removal that the station knows."""
+    def _awaits_epoch_check(self, version: int) -> bool:
+        """Return whether a restore or a recovery may have lost a known removal, or `version`."""
         own = self.retractions
         return bool(self._epochs.unchecked) and (
             bool(own.digests or own.withdrawals or self._removals.has_pages)
             or any(read_statement(head).retracted_version for head in self._heads)
+            or any(
+                version <= head.version and get_head_epoch(head) not in self._epochs.unchecked
+                for head in map(read_statement, self._heads)
+            )
         )
 
-    def _wait_for_epoch_checks(self, timeout_seconds: float) -> bool:
+    def _wait_for_epoch_checks(self, version: int, timeout_seconds: float) -> bool:
         """Wait only for a check that has just begun, so that an upgrade costs no verdict."""
-        if not self._awaits_epoch_check():
+        if not self._awaits_epoch_check(version):
             return True
         with self._changed:
             observed_at = min(self._epochs.unchecked.values(), default=0.0)
             seconds = min(timeout_seconds, observed_at + _TIMEOUT_SECONDS - time.monotonic())
-            self._changed.wait_for(lambda: not self._awaits_epoch_check(), seconds)
-        return not self._awaits_epoch_check()
+            self._changed.wait_for(lambda: not self._awaits_epoch_check(version), seconds)
+        return not self._awaits_epoch_check(version)
 
     def _may_have_lost_removal(self, version: int, timeout_seconds: float) -> bool:
         """An idle station's floor is below its stored head, so a recovery can go unnoticed.
@@ -217,7 +230,7 @@ class HeadTracker:
             cluster_id = get_cluster_id(self._binding.identity)
             self._observe_epoch(identify_epoch(cluster_id, result.epoch, version))
         if (
-            not self._wait_for_epoch_checks(timeout_seconds / 2)
+            not self._wait_for_epoch_checks(version, timeout_seconds / 2)
             or (not is_local and self._may_have_lost_removal(version, timeout_seconds))
             or self._awaits_removals()
             or version < max(self._removal_version, self._removals.removal_version)
@@ -369,7 +382,9 @@ class HeadTracker:
                 self.retractions.repeat_retractions(timeout_seconds)
                 # No list of removed rows can name the rows of a version that was given up.
                 statement = read_statement(head)
-                is_own = get_cluster_id(statement.cluster) == cluster_id
+                if is_own := get_cluster_id(statement.cluster) == cluster_id:
+                    with contextlib.suppress(OSError):  # After a restart, a check finds it again.
+                        write_state_file(self._given_up_path, head)
                 self._removal_version = max(
                     self.retractions.find_removal_version(timeout_seconds),
                     statement.version + 1 if is_own else 0,

@@ -188,14 +188,13 @@ class Inspector:
             verdict = self.known_defects.check_verdict(
                 verdict, bank.limit_timeout(options), result.digest
             )
-        if verdict.outcome == "pass" and (
-            divergence := self.heads.describe_divergence(
-                result, path == "local", options.timeout_seconds or 0.0
-            )
-        ):
-            verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
         if verdict.outcome == "pass":
+            # The guard is first, because the poll that it waits for can reveal a recovery.
             verdict = self._guard_pass(verdict, path, bank, part, options)
+            if divergence := self.heads.describe_divergence(
+                result, path == "local", options.timeout_seconds or 0.0
+            ):
+                verdict = dataclasses.replace(verdict, outcome="not_inspected", reason=divergence)
         verdict = check_freshness(
             verdict, self.paths.get_status(), time.monotonic(), self.max_seconds_since_confirmation
         )

@@ -264,6 +264,28 @@ def test_a_head_whose_list_no_node_sends_stops_all_passes(line, monkeypatch):
         assert station.inspect_part(line.defect).outcome == "not_inspected"
 
 
+def test_in_an_outage_parts_pass_for_15_minutes_without_a_list(private_line, monkeypatch):
+    def omit_list(poller, response, base):
+        return verify_response(poller, replace(response, signed=None), base)
+
+    def get_outcome():
+        return station.inspect_part(line.good_part, timeout_seconds=60).outcome
+
+    line, verify_response = private_line, RemovedRowPoller._verify_response
+    options = {"scoring": "local", "trust_stored_version": True}
+    with line.open_ready_station(**options) as station, line.hold_merges():
+        monkeypatch.setattr(RemovedRowPoller, "_verify_response", omit_list)
+        line.remove_defect()
+        wait_until(lambda: get_outcome() == "not_inspected")
+        for index in range(PLANT):
+            line.cluster.kill_node(index)
+        wait_until(lambda: get_outcome() == "pass")
+    with line.open_station(**options) as station:
+        wait_until(lambda: get_outcome() == "pass")
+        monkeypatch.setattr(removal_tracker, "_UNLISTED_GRACE_SECONDS", 0.0)
+        assert get_outcome() == "not_inspected"
+
+
 @pytest.mark.parametrize("scoring", ["local", "auto"])
 def test_without_a_list_the_nodes_check_a_replica_below_a_retraction(line, monkeypatch, scoring):
     """So it is while the cluster has a node of release 0.5.0."""

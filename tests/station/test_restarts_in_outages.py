@@ -93,6 +93,24 @@ def test_a_deposit_exposes_an_old_disk(line):
         expect_refusal(station, line)
 
 
+def test_a_node_exposes_the_old_disk_of_a_trusting_station(line):
+    def get_stored_version():
+        checks = line.client.check_outage(
+            line.part_type, [url], OutageCheckRequest(station_id="s1")
+        )
+        return checks[url].stored_version if checks else None
+
+    url = line.cluster.endpoints[PLANT]
+    with open_station(line, trust_stored_version=True) as station:
+        publish_second_version(line)
+        wait_until(lambda: station.inspect_part(line.part).version == 2)
+        kill_nodes(line.cluster, [CENTER])
+        wait_until(lambda: get_stored_version() == 2)
+    shutil.rmtree(line.directory / "s1")
+    with open_station(line, directory_name="old", trust_stored_version=True) as station:
+        expect_refusal(station, line)
+
+
 def test_a_trusting_station_inspects_if_the_outage_interrupts_its_catching_up(line, monkeypatch):
     block_downloads(monkeypatch)
     publish_second_version(line)
@@ -114,7 +132,8 @@ def test_a_floor_reaches_its_deposits_before_the_disk(tmp_path):
             calls.append((set(urls), request.floor_version, floor.stored_value))
             return {"plant": OutageCheck(can_serve_head=False, deposited_version=1)}
 
-    calls, floor, deposits = [], VersionFloor(tmp_path / "floor"), FloorDeposits(Bank(), "s1")
+    calls, floor = [], VersionFloor(tmp_path / "floor")
+    deposits = FloorDeposits(Bank(), "s1", floor)
     floor.announce_version = deposits.announce_floor
     floor.advance_version(1, "a", None)
     assert not calls

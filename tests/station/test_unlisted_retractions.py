@@ -82,6 +82,7 @@ def test_neither_a_later_retraction_nor_a_restart_extends_the_time_limit(tmp_pat
         return [version for version in (6, 5, 4) if tracker.describe_missing_list(version, 0.0)]
 
     clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
+    clock.time = lambda: 1e9 + clock.seconds
     monkeypatch.setattr(removal_tracker, "time", clock)
     tracker = open_tracker(tmp_path)
     for clock.seconds, version in [(0.0, 5), (600.0, 6), (700.0, 4)]:  # The last node lags.
@@ -91,4 +92,8 @@ def test_neither_a_later_retraction_nor_a_restart_extends_the_time_limit(tmp_pat
     tracker.close()
     tracker = open_tracker(tmp_path)
     assert list_refused_versions(1500.0) == [5, 4]
+    tracker.close()
+    clock.seconds = 899.0
+    tracker = open_tracker(tmp_path)
+    assert list(map(list_refused_versions, (899.0, 900.0))) == [[], [4]]
     tracker.close()

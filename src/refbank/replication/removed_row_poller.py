@@ -70,6 +70,10 @@ class RemovedRowPoller:
         self._penalties: dict[str, tuple[float, float]] = {}  # each one's end and duration
         self._responding_urls: set[str] = set()  # whose response bodies are being read
 
+    @property
+    def is_receiving(self) -> bool:
+        return bool(self._responding_urls)
+
     def discard_cursor(self) -> None:
         """Make the next poll return at once, with the head and the list."""
         self._cursor = None

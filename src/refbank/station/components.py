@@ -107,7 +107,7 @@ class Components:
             self.synchronizer = Synchronizer(
                 self.database, self.reference_set, self.binding, self._heads, limits, clock
             )
-            deposits = FloorDeposits(self.bank, station_id)
+            deposits = FloorDeposits(self.bank, station_id, self._floor)
             self._floor.announce_version = deposits.announce_floor
             self.opening_check = OpeningCheck(
                 self.bank,

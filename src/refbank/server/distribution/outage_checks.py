@@ -23,11 +23,13 @@ class OutageChecks:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._archives = archives
         self._deposits: dict[tuple[str, str, str], int] = {}  # by credential, part type, station
+        self._stored_versions: dict[tuple[str, str, str], int] = {}
 
     def expire_deposits(self) -> None:
         """Call it before a station can see that this node has a quorum, which ends its deposits."""
         if self._peers.has_quorum():
             self._deposits.clear()
+            self._stored_versions.clear()
 
     async def _has_head_blobs(self, name: str) -> bool:
         if (head := self._catalog.heads.get(name)) is None:
@@ -46,10 +48,16 @@ class OutageChecks:
             self.expire_deposits()
             return OutageCheck(can_serve_head=True, deposited_version=None)
         station_id = credential.subject if credential.role == "station" else request.station_id
-        key, deposits = (credential.credential_id, name, station_id), self._deposits
-        if request.floor_version is not None and (
-            key in deposits or len(deposits) < _MAX_DEPOSIT_COUNT
+        key, has_version = (credential.credential_id, name, station_id), False
+        for versions, version in (
+            (self._deposits, request.floor_version),
+            (self._stored_versions, request.stored_version),
         ):
-            deposits[key] = max(deposits.get(key, 0), request.floor_version)
-        can_serve_head = request.floor_version is not None or await self._has_head_blobs(name)
-        return OutageCheck(can_serve_head=can_serve_head, deposited_version=deposits.get(key))
+            has_version |= version is not None
+            if version is not None and (key in versions or len(versions) < _MAX_DEPOSIT_COUNT):
+                versions[key] = max(versions.get(key, 0), version)
+        return OutageCheck(
+            can_serve_head=has_version or await self._has_head_blobs(name),
+            deposited_version=self._deposits.get(key),
+            stored_version=self._stored_versions.get(key),
+        )

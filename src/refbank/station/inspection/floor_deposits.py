@@ -14,6 +14,7 @@ from collections.abc import Collection, Mapping
 
 from refbank.errors import RefbankError
 from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
+from refbank.station.floor import VersionFloor
 from refbank.station.part_type_client import PartTypeClient
 
 _TIMEOUT_SECONDS = 1.0
@@ -27,8 +28,10 @@ def select_required_head(
 ) -> Head:
     """Return the version below which the station may not judge. Both mappings are by node URL.
 
-    A head that its node cannot serve binds only a station whose `stored` floor may be an old one.
+    A head that its node cannot serve binds only a station whose `stored` floor may be an old one,
+    or, if it `is_trusted`, whose floor a node knows to be an old one.
     """
+    is_trusted &= all((check.stored_version or 0) <= stored[0] for check in checks.values())
     deposits = [c.deposited_version for c in checks.values() if c.deposited_version is not None]
     is_current = is_trusted or (bool(deposits) and max(deposits) <= stored[0])
     required_heads = (
@@ -42,7 +45,8 @@ def select_required_head(
 class FloorDeposits:
     """Thread-safe."""
 
-    def __init__(self, bank: PartTypeClient, station_id: str) -> None:
+    def __init__(self, bank: PartTypeClient, station_id: str, floor: VersionFloor) -> None:
+        self._floor = floor
         self._bank, self._station_id, self._lock = bank, station_id, threading.Lock()
         self._urls: frozenset[str] = frozenset()  # of the nodes that may hold a deposit
         self._version, self._is_floor_verified = 0, False
@@ -82,14 +86,16 @@ class FloorDeposits:
 
     def observe_node(self, url: str, has_quorum: bool) -> None:
         """Take the state of a node that has answered a poll. Never waits for the network."""
-        if has_quorum:
-            self._quorum_seen_at = time.monotonic()
-        elif not self._is_floor_verified:
-            return
         with self._lock:
-            self._urls = self._urls - {url} if has_quorum else self._urls | {url}
-            request = OutageCheckRequest(station_id=self._station_id, floor_version=self._version)
-        if not has_quorum:
-            self._bank.client.submit_call(
-                lambda client: client.check_outage(self._bank.part_type, [url], request)
+            if has_quorum:
+                self._quorum_seen_at, self._urls = time.monotonic(), self._urls - {url}
+                return
+            self._urls |= {url} if self._is_floor_verified else set()
+            request = OutageCheckRequest(
+                station_id=self._station_id,
+                floor_version=self._version if self._is_floor_verified else None,
+                stored_version=(self._floor.stored_value or (0, ""))[0],
             )
+        self._bank.client.submit_call(
+            lambda client: client.check_outage(self._bank.part_type, [url], request)
+        )

@@ -15,13 +15,13 @@ from pathlib import Path
 import msgspec
 
 from refbank.client.async_client import AsyncClient
-from refbank.errors import RefbankError
+from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.heads import HeadStatement
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import ClusterIdentity, classify_cluster, get_cluster_id
 from refbank.protocol.removed_rows import RemovalPosition, SignedRemovedRows
 from refbank.replication.removed_row_list import RemovedRowList, StoredRemovedRows
-from refbank.replication.removed_row_poller import RemovedRowsAnswer
+from refbank.replication.removed_row_poller import RemovedRowPoller, RemovedRowsAnswer
 from refbank.scoring.guarded_views import GuardedViews
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.part_type_client import PartTypeClient
@@ -37,9 +37,11 @@ _MIN_POLL_INTERVAL_SECONDS = 0.25  # Removals in quick succession share a respon
 _RETRY_SECONDS = 1.0
 # A head may arrive a moment before its list. Parts pass meanwhile, and then wait for the list.
 _GRACE_SECONDS, _WAIT_SECONDS = 1.0, 5.0
-# While the cluster has a node of release 0.5.0, no list arrives, and the replica must load the
-# removal's version instead. See unlisted_retractions.py for the time until then.
+# No list arrives in an outage, or while the cluster has a node of release 0.5.0; for the latter,
+# see unlisted_retractions.py. Parts then pass for this long after a head has named a removal.
 _UNLISTED_GRACE_SECONDS = 900.0
+# Their sum is below the two above, so that a waiting part outlasts the detection of an outage.
+_OUTAGE_PROBE_INTERVAL_SECONDS, _OUTAGE_PROBE_TIMEOUT_SECONDS = 0.5, 2.0
 _MAX_REQUIREMENT_COUNT = 16
 
 logger = logging.getLogger(__name__)
@@ -49,7 +51,7 @@ class _StoredState(msgspec.Struct, frozen=True, kw_only=True):
     cluster: ClusterIdentity | None
     part_type_id: str | None
     rows: StoredRemovedRows
-    required: tuple[RemovalPosition, ...]  # that heads have named, and `rows` lack
+    required: tuple[tuple[RemovalPosition, float], ...]  # as `_required`, in Unix seconds
 
 
 class RemovalTracker:
@@ -73,7 +75,12 @@ class RemovalTracker:
         if (stored := read_state_file(self._path, _StoredState)) is not None:
             self._owner = stored.cluster, stored.part_type_id
             self._set_rows(RemovedRowList.decode(stored.rows))
-            self._required = dict.fromkeys(stored.required, -_WAIT_SECONDS)
+            for position, grace_end in stored.required:
+                max_seconds = _UNLISTED_GRACE_SECONDS if position.epoch is None else 0.0
+                seconds = min(grace_end - time.time(), max_seconds)  # The clock may have gone back.
+                self._required[position] = time.monotonic() + seconds
+        # Since when a quorum is assumed to be reachable. None if a probe has found an outage.
+        self._connected_at: float | None = time.monotonic()
         own = self._rows.position
         self._epoch = own.epoch if own else None  # of the last head
         self._polled_owner: tuple[str | None, str] | None = None  # of the last completed poll
@@ -115,6 +122,11 @@ class RemovalTracker:
             reason = f"the station has not loaded the list of removed rows: {self._poll_error}"
             return reason, now + _WAIT_SECONDS
         for position, grace_end in self._required.items():
+            wait_start = grace_end
+            if position.epoch is not None and (connected_at := self._connected_at) is not None:
+                wait_start = max(grace_end, connected_at)
+            elif position.epoch is not None:
+                grace_end += _UNLISTED_GRACE_SECONDS
             if grace_end <= now and not position.is_reached_by(own, version):
                 cause = (
                     f"the replica lacks version={position.retracted_version}, and a cluster with a "
@@ -123,7 +135,7 @@ class RemovalTracker:
                     else "no node has sent their list yet"
                 )
                 reason = f"version={version} may hold retracted or withdrawn rows: {cause}"
-                return reason, grace_end + _WAIT_SECONDS
+                return reason, wait_start + _WAIT_SECONDS
         return None
 
     def describe_missing_list(self, version: int, timeout_seconds: float) -> str | None:
@@ -207,6 +219,8 @@ class RemovalTracker:
     def _set_required(self, required: dict[RemovalPosition, float]) -> None:
         self._is_dirty |= required != self._required
         self._required = required
+        if not self._lacks_list():
+            self._connected_at = self._connected_at or time.monotonic()
         self._changed.notify_all()
         self._start_write()
 
@@ -230,7 +244,10 @@ class RemovalTracker:
                 self._add_list(*answer.rows)
             self.observe_head(answer.head)
             self._observe_polled_head(answer.head)
-        return all(position.epoch is None for position in self._required)
+        return not self._lacks_list()
+
+    def _lacks_list(self) -> bool:
+        return any(position.epoch is not None for position in self._required)
 
     def _record_poll(self, owner_ids: tuple[str | None, str]) -> None:
         with self._changed:
@@ -243,6 +260,35 @@ class RemovalTracker:
     ) -> None:
         poller = client.create_removed_row_poller(self._bank.part_type)
         poller.observe_node = observe_node
+        await asyncio.gather(self._poll_lists(poller), self._detect_outages(client, poller))
+
+    async def _detect_outages(self, client: AsyncClient, poller: RemovedRowPoller) -> None:
+        """While a list is missing, ask a quorum: a node's own report of one lags by seconds."""
+        while True:
+            await asyncio.sleep(_OUTAGE_PROBE_INTERVAL_SECONDS)
+            if not self._lacks_list():
+                continue
+            is_connected = True
+            try:
+                await client.get_part_type(
+                    self._bank.part_type,
+                    from_quorum=True,
+                    timeout_seconds=_OUTAGE_PROBE_TIMEOUT_SECONDS,
+                )
+            except RefbankError as error:
+                is_connected = (
+                    not isinstance(error, UnavailableError)
+                    or isinstance(error, OverloadedError)
+                    or poller.is_receiving
+                )
+            with self._changed:
+                if is_connected or not self._lacks_list():
+                    self._connected_at = self._connected_at or time.monotonic()
+                else:
+                    self._connected_at = None
+                self._changed.notify_all()
+
+    async def _poll_lists(self, poller: RemovedRowPoller) -> None:
         while True:
             started_at, owner_ids = time.monotonic(), self._get_owner_ids()
             wait_seconds = _POLL_SECONDS * random.uniform(0.8, 1.0)
@@ -281,7 +327,8 @@ class RemovalTracker:
                 if not self._is_writing:
                     return
                 rows, (cluster, part_type_id) = self._get_rows(), self._owner
-                required, self._is_dirty = tuple(self._required), False
+                offset, self._is_dirty = time.time() - time.monotonic(), False
+                required = tuple((key, at + offset) for key, at in self._required.items())
             state = _StoredState(
                 cluster=cluster, part_type_id=part_type_id, rows=rows.encode(), required=required
             )

@@ -20,6 +20,7 @@ from refbank.protocol import (
     decision_replies,
     ledger,
     messages,
+    records,
     removals,
     reviews,
     uploads,
@@ -240,6 +241,17 @@ OPERATIONS = {
         "Record removals with their authors and times, whether or not their targets exist.",
         removals.AddedRemovals,
         body=list[ledger.Removal],
+    ),
+    "list_records": Operation(
+        "List the confirmed records that a version does not list, for a backup.",
+        records.RecordList,
+        query=removals.RemovalListQuery,
+    ),
+    "add_records": Operation(
+        "Add a backup's records; return their count.", int, list[records.LedgerRecord]
+    ),
+    "store_record_blob": Operation(
+        "Store the patches of a backup's record; return the digest.", str, Content("The blob.")
     ),
     "get_pending_removals": Operation(
         "List the retractions and withdrawals that await a version.", ledger.PendingRemovals

@@ -34,6 +34,15 @@ STATION_CHANGES = {
         "replica/outage-checks",
     )
 }
+REVIEWER_CHANGES = {
+    f"{PART_TYPE}/{name}"
+    for name in (
+        "retractions",
+        "contributions/{contribution_id}/approval",
+        "contributions/{contribution_id}/kept-copies",
+        "contributions/{contribution_id}/rejection",
+    )
+}
 
 
 @pytest.fixture(scope="module")
@@ -60,12 +69,14 @@ def test_only_the_health_check_needs_no_credential(send_request, shared_cluster,
         assert send_request("GET", "/health", token=None, index=index).status == 200
 
 
-@pytest.mark.parametrize("role", ["station", "reader", "admin"])
+@pytest.mark.parametrize("role", ["station", "reader", "reviewer", "admin"])
 def test_role_reaches_only_its_endpoints(send_request, admin_client, endpoints, role):
     token = admin_client.create_credential(role, "s1", may_replicate=True).token
     for endpoint in endpoints:
         if "/internal/" in endpoint.path:
             assert endpoint.roles == {"node"}
+        elif endpoint.method != "GET" and endpoint.path in REVIEWER_CHANGES:
+            assert endpoint.roles == {"admin", "reviewer"}
         elif endpoint.method != "GET" and endpoint.path not in STATION_CHANGES:
             assert endpoint.roles <= {"admin", "node"}
         if role not in endpoint.roles or endpoint.method == "GET":

@@ -201,6 +201,8 @@ def test_every_operation_answers_as_described(
     recorded = call("list_removals", **door)["removals"]
     assert {item["kind"] for item in recorded} == {"retraction", "withdrawal", "rejection"}
     call("add_removals", recorded, **door)
+    call("store_record_blob", b"patches", **door)
+    call("add_records", call("list_records", **door)["records"], **door)
     call("restore_receipt_key", public_key=call("list_receipt_keys")[0])
     call("restore_credential", issued["credential"])
     call("create_part_type", {"dimension": 16}, part_type="restored")

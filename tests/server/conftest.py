@@ -143,7 +143,7 @@ class GroupNode:
     def create_services(self):
         async def build_draft(name, function, directory, part_type, *arguments, **options):
             changes = options["withdrawals"], options["min_vector_id"], options["removals"]
-            draft = write_draft(self.archive.store, *arguments[:4], *changes)
+            draft = write_draft(self.archive.store, *arguments[:4], *changes, options["records"])
             await self.after_merge()
             return draft
 

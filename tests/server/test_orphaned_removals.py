@@ -29,7 +29,7 @@ def create_withdrawal(row_indices, contribution_id=CONTRIBUTION_ID):
 
 def create_removals(node):
     archives = SimpleNamespace(open_archive=AsyncMock(return_value=node.archive))
-    return OrphanedRemovals(node.coordinator, archives)
+    return OrphanedRemovals(node.coordinator, archives, AsyncMock())
 
 
 @pytest.mark.parametrize("feature_level", [2, 3])

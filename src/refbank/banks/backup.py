@@ -15,10 +15,11 @@ from refbank.banks.store import iterate_chain, open_blob_store, read_ledger_chun
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.identity import Ancestor, ClusterIdentity
-from refbank.protocol.ledger import PendingRemovals, Removal, Retraction
+from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
+from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, encode_digests
@@ -41,6 +42,7 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     version: int  # 0 before the first version
     digest: str | None
     removals: tuple[Removal, ...] = ()  # those that its versions do not record
+    records: tuple[LedgerRecord, ...] = ()  # likewise
 
 
 class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,6 +56,7 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     tombstones: tuple[Tombstone, ...] = ()
     # Their part types have tombstones. The blobs stay, so that a mistaken deletion can be undone.
     deleted_entries: tuple[BackupEntry, ...] = ()
+    records: tuple[LedgerRecord, ...] = ()  # the cluster's own
 
     def list_lineage(self) -> tuple[Ancestor, ...]:
         """Return the ancestors of a cluster that restores this backup."""
@@ -163,6 +166,12 @@ def open_backup_blobs(directory: Path, name: str, part_type_id: str | None = Non
     return open_blob_store(get_backup_path(directory, name, part_type_id or name))
 
 
+def open_record_blobs(directory: Path, part_type: PartType) -> BlobStore:
+    """Return the patches of records. None is deleted, so a follower adds them without a lock."""
+    path = get_backup_path(directory, part_type.name, part_type.part_type_id)
+    return open_blob_store(path / "records")
+
+
 def iterate_permanent_blobs(
     blobs: BlobStore,
     head_digest: str,
@@ -215,15 +224,24 @@ def list_entry_blobs(
     return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
 
 
-def read_all_removals(directory: Path, entry: BackupEntry) -> list[Removal]:
-    """Return the entry's removals, with those that its versions record."""
-    removals = list(entry.removals)
+def _iterate_chunks(directory: Path, entry: BackupEntry) -> Iterator[LedgerChunk]:
     if entry.digest is not None:
         blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
         blobs.keeps_corrupt_files = True
         for manifest in iterate_chain(blobs, read_manifest(blobs, entry.digest)):
-            removals += list_chunk_removals(read_ledger_chunk(blobs, manifest.ledger))
-    return unite_removals(removals)
+            yield read_ledger_chunk(blobs, manifest.ledger)
+
+
+def read_all_removals(directory: Path, entry: BackupEntry) -> list[Removal]:
+    """Return the entry's removals, with those that its versions record."""
+    listed = map(list_chunk_removals, _iterate_chunks(directory, entry))
+    return unite_removals(itertools.chain(entry.removals, *listed))
+
+
+def read_all_records(directory: Path, entry: BackupEntry) -> list[LedgerRecord]:
+    """Return the entry's records, with those that its versions list."""
+    listed = (chunk.records for chunk in _iterate_chunks(directory, entry))
+    return unite_records(itertools.chain(entry.records, *listed))
 
 
 def prune_deleted_entries(

@@ -21,6 +21,7 @@ from refbank.formats import decode_record
 from refbank.protocol.backups import SubjectState
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Removal
+from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.system.files import (
     LOCK_FILE_NAME,
@@ -42,6 +43,7 @@ class DecisionFile(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str
     state: SubjectState
     removals: tuple[Removal, ...] = ()  # of `state.part_type`
+    records: tuple[LedgerRecord, ...] = ()  # likewise
 
 
 @contextlib.contextmanager
@@ -102,16 +104,23 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
     tombstones = {item.part_type_id: item for item in index.tombstones}
     credentials = {item.credential_id: item for item in index.credentials}
     removals = {key: list(entry.removals) for key, entry in entries.items()}
+    records = {key: list(entry.records) for key, entry in entries.items()}
+    cluster_records = list(index.records)
     for file in files:
+        cluster_records += file.state.records
         tombstones |= {item.part_type_id: item for item in file.state.tombstones}
         if (credential := file.state.credential) is not None and credential.revoked:
             credentials[credential.credential_id] = credential
-        if (part_type := file.state.part_type) is not None and file.removals:
+        if (part_type := file.state.part_type) is not None and (file.removals or file.records):
             key = part_type.part_type_id
             entries.setdefault(key, BackupEntry(part_type=part_type, version=0, digest=None))
             removals.setdefault(key, []).extend(file.removals)
+            records.setdefault(key, []).extend(file.records)
     entries = {
-        k: replace(e, removals=tuple(unite_removals(removals[k]))) for k, e in entries.items()
+        k: replace(
+            e, removals=tuple(unite_removals(removals[k])), records=tuple(unite_records(records[k]))
+        )
+        for k, e in entries.items()
     }
     return replace(
         index,
@@ -121,6 +130,7 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
         ),
         tombstones=tuple(tombstones.values()),
         credentials=tuple(credentials.values()),
+        records=tuple(unite_records(cluster_records)),
     )
 
 

@@ -25,6 +25,7 @@ from refbank.protocol.ledger import (
     Withdrawal,
 )
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.vectors import Distances, VectorIds
 
@@ -57,6 +58,7 @@ class DraftLedger:
         withdrawals: Sequence[Withdrawal] = (),
         min_vector_id: int = 0,
         removals: Sequence[Removal] = (),
+        records: Sequence[LedgerRecord] = (),
     ) -> None:
         if base is not None and base.version > version:
             raise ConflictError(f"version={version} is below the base's version={base.version}")
@@ -71,6 +73,7 @@ class DraftLedger:
         if self.parent is not None:
             store.extend_history(self.parent)
         self._removals = tuple(unite_removals([*self._inherited.removals, *removals]))
+        self._records = tuple(unite_records([*self._inherited.records, *records]))
 
         self.vector_count = base.vector_count if base else 0
         self.first_new_id = max(base.next_vector_id if base else 0, min_vector_id)
@@ -192,11 +195,12 @@ class DraftLedger:
         format_version = WITHDRAWING_LEDGER_FORMAT_VERSION if withdrawals else LEDGER_FORMAT_VERSION
         if self.skipped_id_count:
             format_version = SPARSE_LEDGER_FORMAT_VERSION
-        if self._removals:
+        if self._removals or self._records:
             format_version = REMOVAL_SET_LEDGER_FORMAT_VERSION
         chunk = LedgerChunk(
             format_version=format_version,
             removals=self._removals,
+            records=self._records,
             withdrawals=withdrawals,
             entries=tuple(entries),
             retractions=self._inherited.retractions + self._new_retractions,

@@ -25,6 +25,7 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from refbank.banks.contributions import CONTRIBUTION_DTYPE, ContributionTable, compute_digest_key
+from refbank.banks.record_index import RecordIndex
 from refbank.banks.station_totals import StationTotals
 from refbank.banks.tables import GrowingTable, RowIndex, RowIndices
 from refbank.errors import ConflictError
@@ -38,6 +39,7 @@ from refbank.protocol.ledger import (
 )
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import StationStatus
+from refbank.protocol.records import LedgerRecord
 from refbank.protocol.removals import list_chunk_removals
 from refbank.storage.packs import DIGEST_DTYPE, Digests
 
@@ -63,6 +65,7 @@ class _Frame(msgspec.Struct, array_like=True, gc=False):
     withdrawals: tuple[tuple[str, int], ...] = ()  # each ID, with the index of its contribution
     removals: tuple[Removal, ...] = ()  # as in the ledger chunk
     resends: tuple[tuple[str, str], ...] = ()  # the contribution IDs of an original and its resend
+    records: tuple[LedgerRecord, ...] = ()
 
 
 def compute_id_key(contribution_id: str) -> bytes:
@@ -133,6 +136,7 @@ class History:
         self._listing_versions: dict[str, int] = {}  # of `LedgerChunk.removals`, by removal ID
         self._listed_removals: dict[str, list[Removal]] = {}  # the same, by target
         self._resend_ids: dict[str, list[str]] = {}  # by the original's contribution ID
+        self.records = RecordIndex()
         self.retracted_version = 0  # the newest version that records a removal
 
     # The log
@@ -182,6 +186,7 @@ class History:
             self._listed_removals.setdefault(removal.target, []).append(removal)
         for original_id, resend_id in frame.resends:
             self._resend_ids.setdefault(original_id, []).append(resend_id)
+        self.records.append_version(item.version, frame.records)
         for station_id in frame.new_stations:
             self._station_indices[station_id] = len(self._station_indices)
         digests = bytes.fromhex(item.manifest + item.ledger + item.row_changes)
@@ -246,6 +251,7 @@ class History:
                 withdrawals,
                 chunk.removals,
                 resends,
+                chunk.records,
             )
             self._write_frame(frame)
             self._apply_frame(frame)
@@ -286,6 +292,9 @@ class History:
             stop = bisect.bisect_right(table["version"], version := int(batch["version"][-1]))
             yield version, np.concatenate([table["blob"][start:stop], batch["digests"].reshape(-1)])
             start = stop
+
+    def read_records(self, version: int) -> tuple[LedgerRecord, ...]:
+        return self._read_version_chunk(version).records
 
     # Removals
 

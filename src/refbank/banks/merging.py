@@ -52,6 +52,7 @@ from refbank.protocol.manifests import (
     encode_manifest,
 )
 from refbank.protocol.messages import PartType
+from refbank.protocol.records import LedgerRecord
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.search import ExactIndex
 from refbank.storage.blobs import BlobStore
@@ -158,6 +159,7 @@ def build_draft(
     *,
     withdrawals: Sequence[Withdrawal] = (),
     removals: Sequence[Removal] = (),
+    records: Sequence[LedgerRecord] = (),
     recompute: bool = False,
     compaction: Compaction | None = None,
     may_compact: bool = True,
@@ -171,7 +173,7 @@ def build_draft(
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
     With `may_compact`, a draft that changes much of the bank writes new bases instead of deltas.
-    `removals` are only listed; `retractions` and `withdrawals` have all that the draft applies.
+    `removals` and `records` are only listed; the draft applies `retractions` and `withdrawals`.
     `duplicate_radius` is the largest residual radius of the uploads that have no ledger entry.
     The new vectors, and those of all later versions, get IDs of at least `min_vector_id`.
     """
@@ -179,7 +181,15 @@ def build_draft(
     blobs = store.blobs
     try:
         ledger = DraftLedger(
-            store, base, version, contributions, retractions, withdrawals, min_vector_id, removals
+            store,
+            base,
+            version,
+            contributions,
+            retractions,
+            withdrawals,
+            min_vector_id,
+            removals,
+            records,
         )
     except ConflictError:
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.

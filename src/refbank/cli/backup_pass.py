@@ -37,6 +37,7 @@ from refbank.banks.packing import (
 from refbank.banks.store import read_manifest
 from refbank.cli.downloads import download_missing_blob
 from refbank.cli.output import create_progress, format_time
+from refbank.client.backup_records import copy_records
 from refbank.client.sync_client import Client
 from refbank.errors import (
     ConflictError,
@@ -129,6 +130,15 @@ def _count_lost_removals(client: Client, entry: BackupEntry) -> int:
                 r for r in lost if r.removal_id not in listed_ids and r.target not in removed_ids
             ]
     return len(lost)
+
+
+def _count_lost_records(client: Client, entry: BackupEntry) -> int:
+    lost_ids = {record.record_id for record in entry.records}
+    for version in (entry.version, 0):
+        if lost_ids:
+            listed = client.list_records(entry.part_type.name, after_version=version).records
+            lost_ids.difference_update(record.record_id for record in listed)
+    return len(lost_ids)
 
 
 def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
@@ -258,7 +268,7 @@ class BackupPass:
             raise self._refuse_lost_decisions(f"the deletion of part_type_id={min(lost_ids)!r}")
 
     def _check_entry(self, entry: BackupEntry, current: PartType | None) -> None:
-        """Refuse a cluster that has lost a version or a removal of the part type."""
+        """Refuse a cluster that has lost a version, a removal or a record of the part type."""
         name, part_type_id = entry.part_type.name, entry.part_type.part_type_id
         if entry.digest is not None and not has_version(self.client, entry):
             raise ConflictError(
@@ -266,23 +276,31 @@ class BackupPass:
                 f"cluster lacks; run `refbank restore {self.directory} --decisions-only`, and back "
                 "up into a new directory"
             )
-        lost_count = len(entry.removals)
+        lost_count, lost_record_count = len(entry.removals), len(entry.records)
         if current is not None and current.part_type_id == part_type_id:
             try:
+                lost_record_count = _count_lost_records(self.client, entry)
                 lost_count = _count_lost_removals(self.client, entry)
             except NotFoundError:  # A node of release 0.5.0 cannot tell, so they are all kept.
                 lost_count = 0
         if lost_count:
             raise self._refuse_lost_decisions(f"{lost_count} removals of {part_type_id=}")
+        if lost_record_count:
+            raise self._refuse_lost_decisions(f"{lost_record_count} records of {part_type_id=}")
 
     def _copy_part_type(
         self, part_type: PartType, stored: BackupEntry | None, cleanups: list[Callable[[], None]]
     ) -> BackupEntry:
         """Add to `cleanups` what may be deleted once the index has the result."""
         head, removals = _read_head_and_removals(self.client, part_type.name, stored)
+        version = head.version if head else 0
+        records = self.client.submit_call(
+            lambda client: copy_records(client, self.directory, part_type, version, self.verify)
+        ).result()
         entry = BackupEntry(
             part_type=part_type,
-            version=head.version if head else 0,
+            version=version,
+            records=tuple(records),
             digest=head.digest if head else None,
             removals=tuple(removals),
         )
@@ -324,7 +342,7 @@ class BackupPass:
         unchanged_ids, heads = set(), client.list_head_digests() if self.follower_id else {}
         for key, entry in previous.items():
             is_same = self.follower_id and heads.get(entry.part_type.name) == entry.digest
-            if is_same and not entry.removals:
+            if is_same and not entry.removals and not (entry.records and self.compares_all):
                 unchanged_ids.add(key)
             else:
                 self._check_entry(entry, part_types.get(entry.part_type.name))

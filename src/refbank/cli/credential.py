@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
@@ -15,7 +15,7 @@ from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import UNLISTED_SUBJECT, list_scoring_urls
 from refbank.protocol.limits import validate_name
-from refbank.protocol.messages import Credential
+from refbank.protocol.messages import Credential, IssuedRole
 from refbank.system.files import create_directory, write_file_atomically
 
 application = typer.Typer()
@@ -38,9 +38,7 @@ def _print_credentials(credentials: Sequence[Credential]) -> None:
 @application.command("create")
 def create_credential(
     subject: Annotated[str, typer.Argument(help="Station ID, or a person's or program's name.")],
-    role: Annotated[
-        Literal["station", "reader", "admin"], typer.Option(help="What the credential permits.")
-    ] = "station",
+    role: Annotated[IssuedRole, typer.Option(help="What the credential permits.")] = "station",
     part_types: Annotated[
         list[str] | None,
         typer.Option(
@@ -91,7 +89,7 @@ def create_credential(
     if certificate is not None:
         write_file_atomically(certificate_path, certificate)
     # An endpoint receives the whole token, and a scoring-only node must not get an administrator's.
-    scoring_urls = [] if role == "admin" else list_scoring_urls(members, site)
+    scoring_urls = [] if role in ("admin", "reviewer") else list_scoring_urls(members, site)
     listed = [m for m in members if m.url in scoring_urls or not m.is_scoring_only]
     site_urls = [member.url for member in listed if member.site == site]
     storage_urls = [m.url for m in members if m.group is not None or m.is_spare]

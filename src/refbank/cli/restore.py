@@ -18,6 +18,8 @@ from refbank.banks.backup import (
     BackupIndex,
     list_entry_blobs,
     open_backup_blobs,
+    open_record_blobs,
+    read_all_records,
     read_all_removals,
     read_backup_index,
     undelete_entries,
@@ -50,6 +52,7 @@ from refbank.protocol.identity import ClusterIdentity, classify_cluster, describ
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, Tombstone
 from refbank.protocol.part_type_ids import get_part_type_name, infer_ends_credentials
+from refbank.protocol.records import LedgerRecord, apply_records
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.cores import count_available_cores
 
@@ -97,6 +100,32 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
         await gather_or_cancel(upload_remaining() for _ in range(_CONCURRENT_UPLOAD_COUNT))
 
 
+async def _restore_part_type_records(
+    restore: RestoreClient, directory: Path, entry: BackupEntry, records: Sequence[LedgerRecord]
+) -> None:
+    """Upload the patches of all of the entry's current records, and add `records`."""
+    name, latest = entry.part_type.name, dict[str, LedgerRecord]()
+    apply_records(latest, await asyncio.to_thread(read_all_records, directory, entry))
+    for record in (record for record in latest.values() if record.blob):
+        blobs = open_record_blobs(directory, entry.part_type)
+        blobs.keeps_corrupt_files = True
+        try:
+            await restore.upload_record_blob(name, blobs, str(record.blob))
+        except MissingBlobError:
+            message = f"the patches of {record.key} of part_type={name!r} are missing or corrupt"
+            print(f"warning: {message}; add them again", file=sys.stderr)
+    await restore.add_records(name, records)
+
+
+async def _repeat_records(
+    config: ClientConfig, directory: Path, entries: Sequence[BackupEntry]
+) -> None:
+    async with open_restore_client(config) as restore:
+        for entry in entries:
+            if records := await asyncio.to_thread(read_all_records, directory, entry):
+                await _restore_part_type_records(restore, directory, entry, records)
+
+
 async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
     async with open_restore_client(config) as restore:
         for public_key in index.receipt_keys:
@@ -135,6 +164,8 @@ async def _restore_entries(
             )
             if part_type.is_retired:
                 await asyncio.to_thread(client.retire_part_type, part_type.name)
+            # Before the head, so that the gate judges no version without them.
+            await _restore_part_type_records(restore, directory, entry, entry.records)
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
                 await restore.restore_head(part_type.name, entry.digest)
@@ -172,10 +203,11 @@ def _restore_decisions(client: Client, directory: Path, config: Path, index: Bac
             removals = tuple(read_all_removals(directory, entry))
             if key in current_ids:
                 entries.append(msgspec.structs.replace(entry, removals=removals))
-            elif removals:
+            elif removals or entry.records:
                 command = f"refbank part-type create {entry.part_type.name} --part-type-id {key}"
                 remaining_steps.append(f"run `{command}` with its parameters, and repeat this")
     _add_removals(client, entries)
+    run_coroutine(_repeat_records(read_config_file(config, ClientConfig), directory, entries))
     if remaining_steps:
         raise ConflictError(f"the other decisions are restored; {'; '.join(remaining_steps)}")
 

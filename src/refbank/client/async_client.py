@@ -13,6 +13,7 @@ import msgspec
 from refbank.client.calls.administration import AdministrationCalls
 from refbank.client.calls.orphans import OrphanCalls
 from refbank.client.calls.part_types import PartTypeCalls
+from refbank.client.calls.records import RecordCalls
 from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
@@ -27,6 +28,7 @@ from refbank.storage.blobs import BlobStore
 
 
 class AsyncClient(
+    RecordCalls,
     ReviewCalls,
     StationCalls,
     PartTypeCalls,

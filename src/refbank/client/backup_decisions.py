@@ -12,6 +12,7 @@ from typing import NamedTuple, NoReturn
 from refbank.banks.backup import BackupEntry, BackupIndex, has_backup_index
 from refbank.banks.backup_decisions import DecisionFile, write_decision_file
 from refbank.client.async_client import AsyncClient
+from refbank.client.backup_records import copy_records
 from refbank.concurrency import cancel_tasks
 from refbank.errors import ConflictError, NotFoundError, RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint
@@ -24,6 +25,7 @@ from refbank.protocol.backups import (
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Removal
 from refbank.protocol.limits import MAX_TEXT_LENGTH
+from refbank.protocol.records import LedgerRecord
 
 _POLL_INTERVAL_SECONDS = 0.2
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
@@ -54,7 +56,9 @@ class DecisionCopier:
         self._location = _convert_to_text(f"{socket.gethostname()}:{directory.absolute()}")
         self._cluster_id: str | None = None
         self._entries: dict[str, BackupEntry] = {}  # by name
-        self._stored_ids: dict[str, set[str]] = {}  # of recent removals, by part type ID
+        self._stored_ids: dict[
+            str, set[str]
+        ] = {}  # of recent removals and records, by part type ID
         self._tasks: dict[str, asyncio.Task[None]] = {}  # by subject
         self._subject_errors: dict[str, str] = {}
         self._registration_id: str | None = None
@@ -73,10 +77,10 @@ class DecisionCopier:
         self._entries = {entry.part_type.name: entry for entry in index.entries}
         self._cluster_id = get_cluster_id(index.cluster)
 
-    async def _list_new_removals(
+    async def _check_stored_version(
         self, client: AsyncClient, subject: str, state: SubjectState
-    ) -> list[Removal]:
-        """Return those that the backup's versions lack, provided that the cluster has the same."""
+    ) -> int:
+        """Return the backup's version, or 0, provided that the cluster has the same."""
         entry, part_type, version = self._entries.get(subject), state.part_type, 0
         deleted_ids = [tombstone.part_type_id for tombstone in state.tombstones]
         if entry is not None and (stored_id := entry.part_type.part_type_id) not in deleted_ids:
@@ -85,7 +89,7 @@ class DecisionCopier:
                 raise ConflictError(f"the cluster lacks the backup's part_type_id={stored_id!r}")
             if version and (await client.get_manifest(subject, version)).digest != entry.digest:
                 raise ConflictError(f"the cluster has another version={version} than the backup")
-        return await client.list_removals(subject, after_version=version) if part_type else []
+        return version
 
     def _store_decisions(self, file: DecisionFile) -> None:
         write_decision_file(self._directory, file)
@@ -97,15 +101,23 @@ class DecisionCopier:
     ) -> None:
         """The reads follow `position`, so they include every decision up to it."""
         state = await client.get_subject_state(subject)
-        listed = await self._list_new_removals(client, subject, state)
+        version = await self._check_stored_version(client, subject, state)
+        listed, listed_records = list[Removal](), list[LedgerRecord]()
+        if state.part_type is not None:
+            listed = await client.list_removals(subject, after_version=version)
+            listed_records = await copy_records(client, self._directory, state.part_type, version)
         key = state.part_type.part_type_id if state.part_type else subject
         stored_ids = self._stored_ids.get(key, set())
         removals = tuple(item for item in listed if item.removal_id not in stored_ids)
-        file = DecisionFile(cluster_id=position.cluster_id, state=state, removals=removals)
+        records = tuple(item for item in listed_records if item.record_id not in stored_ids)
+        file = DecisionFile(
+            cluster_id=position.cluster_id, state=state, removals=removals, records=records
+        )
         trigger_failpoint("follower-before-decisions")
         await asyncio.to_thread(self._store_decisions, file)
         trigger_failpoint("follower-after-decisions")
         self._stored_ids[key] = {item.removal_id for item in listed}
+        self._stored_ids[key].update(item.record_id for item in listed_records)
         await client.confirm_backup(
             BackupConfirmation(position=position, subject=subject, follower_id=self._follower_id)
         )

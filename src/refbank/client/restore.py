@@ -13,10 +13,12 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, for
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential, PartType, PartTypeRequest, Tombstone
+from refbank.protocol.records import LedgerRecord
 from refbank.storage.blobs import BlobStore
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
 _COMMIT_TIMEOUT_SECONDS = 1800.0
+_REQUEST_RECORD_COUNT = 100
 
 
 class RestoreClient:
@@ -82,6 +84,20 @@ class RestoreClient:
             return pages[0]
         path = format_path(part_type, "restore", "joined-blobs")
         return await self._request("POST", path, str, _TRANSFER_TIMEOUT_SECONDS, message=pages)
+
+    async def upload_record_blob(self, part_type: str, blobs: BlobStore, digest: str) -> None:
+        path, content = (
+            format_path(part_type, "record-blobs"),
+            await asyncio.to_thread(blobs.read, digest),
+        )
+        await self._request("POST", path, str, _TRANSFER_TIMEOUT_SECONDS, chunks=[content])
+
+    async def add_records(self, part_type: str | None, records: Sequence[LedgerRecord]) -> None:
+        """Without `part_type`, they are the cluster's own."""
+        path = "/v1/records" if part_type is None else format_path(part_type, "records")
+        for start in range(0, len(records), _REQUEST_RECORD_COUNT):
+            batch = records[start : start + _REQUEST_RECORD_COUNT]
+            await self._request("POST", path, int, _TRANSFER_TIMEOUT_SECONDS, message=batch)
 
     async def restore_pack(self, part_type: str, digest: str) -> None:
         path = format_path(part_type, "restore", "packs", validate_digest(digest))

@@ -215,6 +215,7 @@ class Client:
     list_unmatched_retractions = _make_blocking(AsyncClient.list_unmatched_retractions)
     get_pending_removals = _make_blocking(AsyncClient.get_pending_removals)
     list_removals = _make_blocking(AsyncClient.list_removals)
+    list_records = _make_blocking(AsyncClient.list_records)
     add_removals = _make_blocking(AsyncClient.add_removals)
     find_approval = _make_blocking(AsyncClient.find_approval)
     withdraw_rows = _make_blocking(AsyncClient.withdraw_rows)

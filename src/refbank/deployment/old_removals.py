@@ -14,12 +14,13 @@ from refbank.banks.backup import BackupEntry, BackupIndex
 from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.identity import classify_cluster
-from refbank.protocol.ledger import Contribution, Removal
+from refbank.protocol.ledger import Removal
 from refbank.protocol.removals import StoredRemoval, list_chunk_removals, unite_removals
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster.administration import apply_revocations
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.ledger.side_tables import decode_side_tables
+from refbank.server.ledger.tail import select_removals
 from refbank.storage.blobs import MissingBlobError
 
 logger = logging.getLogger(__name__)
@@ -68,7 +69,7 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
     if directory.is_dir():
         removals += _read_published_removals(directory, catalog.heads.get(name), entry.version)
         copies = EntryCopies(directory).list_entries()
-        removals += (item for item in copies if not isinstance(item, Contribution))
+        removals += select_removals(copies)
     if update := catalog.create_update((0, 0)):
         removals += decode_side_tables(update.records, name)
     return replace(entry, removals=_exclude_parts(unite_removals(removals), entry))

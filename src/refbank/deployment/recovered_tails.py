@@ -41,6 +41,8 @@ from refbank.server.ledger.tail import (
     format_entry_keys,
     get_contribution_id,
     get_entry_time,
+    select_records,
+    select_removals,
 )
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.metadata import Record, TransactionResult
@@ -73,6 +75,7 @@ class RecoveredTails:
                     values.setdefault(key, msgspec.json.encode(entry))
             if not all(isinstance(entry, Contribution) for entry in entries):
                 values[keys.format_removal_revision_key(name)] = b"1"
+            if select_removals(entries):
                 values[keys.REMOVAL_MARKERS + name] = b"1"  # The recovered catalog may lack it.
         return values
 
@@ -198,6 +201,8 @@ class TailRecovery:
             for entry in unpublished
             if not isinstance(entry, Contribution) or await self._has_vectors(archive, entry)
         ]
+        with contextlib.suppress(MissingBlobError):  # That of a replaced record may be deleted.
+            await archive.fetcher.fetch_blobs(r.blob for r in select_records(kept) if r.blob)
         records = {key: r for key, r in old_records.items() if not key.startswith(keys.TAILS)}
         records |= update.records if update else {}
         records |= {key: Record(value, 0) for key, value in encode_entries(name, *kept).items()}

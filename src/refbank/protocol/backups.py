@@ -5,8 +5,10 @@ from __future__ import annotations
 import msgspec
 
 from refbank.protocol.messages import Credential, PartType, Text, Tombstone
+from refbank.protocol.records import LedgerRecord
 
 BACKUP_WAIT_SECONDS = 4.0  # the longest that the reply to a decision waits for a follower
+DATA_KIND = "data"  # of a record that a follower copies like a decision, but that the status omits
 
 
 class Decision(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,11 +40,12 @@ class BackupChanges(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class SubjectState(msgspec.Struct, frozen=True, kw_only=True):
-    """What the decisions on a subject have left, apart from a part type's removals."""
+    """What the decisions on a subject have left, apart from a part type's ledger."""
 
     part_type: PartType | None
     tombstones: tuple[Tombstone, ...]
     credential: Credential | None
+    records: tuple[LedgerRecord, ...] = ()  # the cluster's own
 
 
 class BackupConfirmation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

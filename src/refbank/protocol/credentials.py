@@ -54,7 +54,7 @@ def may_access_part_type(credential: Credential, part_type: str) -> bool:
 
 def may_hold_replica(credential: Credential, part_type: str) -> bool:
     """Return whether `credential` may download the rows and search indexes of `part_type`."""
-    has_right = credential.may_replicate or credential.role not in ("station", "reader")
+    has_right = credential.may_replicate or credential.role in ("admin", "node", "scorer")
     return has_right and may_access_part_type(credential, part_type)
 
 

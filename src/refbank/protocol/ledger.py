@@ -12,12 +12,13 @@ from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.origins import MAX_ORIGINS_BYTES, Approval, Index, RowOrigin
+from refbank.protocol.records import LedgerRecord
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 
 LEDGER_FORMAT_VERSION = 1
 WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
 SPARSE_LEDGER_FORMAT_VERSION = 3  # of the chunks after a gap in the vector IDs
-REMOVAL_SET_LEDGER_FORMAT_VERSION = 4  # of a chunk with `removals`
+REMOVAL_SET_LEDGER_FORMAT_VERSION = 4  # of a chunk with `removals` or `records`
 # The `withdrawn_by` of the rows that one version removes for a split retraction. No name equals it.
 PARTIAL_RETRACTION_AUTHOR = "(retraction)"
 PARTIAL_WITHDRAWAL_PREFIX = "(withdrawal) "  # precedes the author in a split withdrawal's parts
@@ -227,6 +228,7 @@ class LedgerChunk(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     # The new removals besides those two lists: rejections, withdrawn batches, and any whose
     # contribution the ledger lacks. They also apply to the contributions of all later versions.
     removals: tuple[Removal, ...] = ()
+    records: tuple[LedgerRecord, ...] = ()
 
 
 class ContributionRecord(msgspec.Struct, frozen=True, kw_only=True):

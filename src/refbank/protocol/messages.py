@@ -23,7 +23,8 @@ ReplicaCount = Annotated[int, Meta(ge=2, le=1000)]
 PartTypeNames = Annotated[
     tuple[str, ...], Meta(min_length=1, max_length=MAX_CREDENTIAL_PART_TYPE_COUNT)
 ]
-Role = Literal["admin", "station", "reader", "node", "scorer"]  # scorer: a scoring-only node
+IssuedRole = Literal["admin", "reviewer", "station", "reader"]
+Role = Literal[IssuedRole, "node", "scorer"]  # scorer: a scoring-only node
 
 NO_QUORUM_HEADER = "Refbank-No-Quorum"  # The node sees no majority of the voting nodes.
 GROUP_URLS_HEADER = "Refbank-Group-Urls"  # a part type's storage nodes, separated by spaces
@@ -149,7 +150,7 @@ class BulkRetractionRequest(RetractionRequest, frozen=True, kw_only=True):
 class CredentialRequest(
     msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
 ):
-    role: Literal["admin", "station", "reader"]
+    role: IssuedRole
     subject: str  # the station ID, or a person's or program's name
     part_types: PartTypeNames | None = None  # None: all
     may_replicate: bool = False

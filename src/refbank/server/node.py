@@ -59,6 +59,7 @@ from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.quality.records import PartTypeRecords
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
@@ -208,7 +209,8 @@ class Node:
         self._orphan_marker = OrphanMarker(
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
-        self.removals = OrphanedRemovals(self.coordinator, self.archives)
+        self.records = PartTypeRecords(self.feature_level, self._rerun_gate)
+        self.removals = OrphanedRemovals(self.coordinator, self.archives, self.records.add_records)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)
         self._packer = Packer(self.archives, config.node_id)
@@ -251,6 +253,9 @@ class Node:
     def check_revocation(self, credential: Credential) -> None:
         if credential.credential_id in self.catalog.revoked_ids:
             raise AuthenticationError(describe_revocation(credential.credential_id))
+
+    async def _rerun_gate(self, name: str) -> None:
+        """No channel depends on records yet."""
 
     def create_ingest(self, archive: Archive) -> Ingest:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Collection
-from typing import Literal
 
 from refbank.client.calls.backups import BackupCalls
 from refbank.client.calls.base import create_message
@@ -17,6 +16,7 @@ from refbank.protocol.messages import (
     Credential,
     CredentialRequest,
     IssuedCredential,
+    IssuedRole,
     Member,
 )
 
@@ -29,7 +29,7 @@ class AdministrationCalls(BackupCalls):
 
     async def create_credential(
         self,
-        role: Literal["admin", "station", "reader"],
+        role: IssuedRole,
         subject: str,
         *,
         part_types: Collection[str] | None = None,
@@ -39,7 +39,7 @@ class AdministrationCalls(BackupCalls):
     ) -> IssuedCredential:
         """Issue a token. For the role "station", `subject` is the only ID it contributes as.
 
-        `part_types` limits a station's or reader's token to those, which need not exist yet.
+        `part_types` limits any token but an administrator's to those, which need not exist yet.
         `may_replicate` lets it hold replicas of their banks, and so read every row.
         A station's client withholds the whole token from the scoring-only nodes of `site`.
         """

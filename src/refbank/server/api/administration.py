@@ -25,6 +25,7 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, NODES, READERS, Endpoint
 from refbank.server.cluster import administration, keys
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.spares import (
     READMISSION_PATH,
     REPLACEMENT_PATH,
@@ -92,6 +93,8 @@ class AdministrationApi:
 
     async def create_credential(self, request: web.Request) -> web.Response:
         message = await read_message(request, CredentialRequest)
+        if message.role == "reviewer":  # A node of release 0.5.0 cannot decode its record.
+            await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "issue role='reviewer'")
         keyring, site = self._node.keyring, parse_parameters(request.query, CredentialQuery).site
         if (caller := request[CREDENTIAL_KEY]) != keyring.first_administrator:
             await administration.record_administrator(self._coordinator, caller)

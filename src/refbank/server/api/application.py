@@ -36,6 +36,7 @@ from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.orphans import OrphanApi
 from refbank.server.api.part_types import PartTypeApi
+from refbank.server.api.records import RecordApi
 from refbank.server.api.request_turns import RequestTurns
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -239,6 +240,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         VersionApi,
         PartTypeApi,
         AdministrationApi,
+        RecordApi,
         BackupApi,
         RestoreApi,
         OrphanApi,

@@ -50,11 +50,12 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.review_responses import ResendDelays
 from refbank.server.api.routes import (
-    ADMINISTRATORS,
     CONTRIBUTORS,
     EVERYONE,
     PART_TYPE,
     READERS,
+    REMOVERS,
+    REVIEWERS,
     Endpoint,
 )
 from refbank.server.api.uploads import MAX_UPLOAD_BYTES, UploadApi
@@ -99,13 +100,13 @@ class ContributionApi:
                 "GET", PART_TYPE + "/merge-progress", self.get_merge_progress, EVERYONE, "group"
             ),
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
-            Endpoint("PUT", item + "/retraction", self.retract_contribution, CONTRIBUTORS, "group"),
+            Endpoint("PUT", item + "/retraction", self.retract_contribution, REMOVERS, "group"),
             Endpoint("GET", unmatched, self.list_unmatched_retractions, READERS, "group"),
             Endpoint(
                 "POST",
                 PART_TYPE + "/retractions",
                 self.retract_contributions,
-                ADMINISTRATORS,
+                REVIEWERS,
                 "group",
             ),
             Endpoint("GET", PART_TYPE + "/stations", self.list_stations, READERS, "group"),

@@ -99,7 +99,7 @@ class PartTypeApi:
             try:
                 part_type = await self._coordinator.find_part_type_by_id(name, query.part_type_id)
             except NotFoundError:
-                if request[CREDENTIAL_KEY].role != "reader":
+                if request[CREDENTIAL_KEY].role not in ("reader", "reviewer"):
                     parse_generation(name, query.part_type_id)
                     self._coordinator.lost_part_types.record_request(query.part_type_id)
                 raise

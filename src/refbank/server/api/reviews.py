@@ -16,7 +16,7 @@ from refbank.server.api.requests import (
     parse_parameters,
     read_message,
 )
-from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, REVIEWERS, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.ingest.reviews import Reviews
 from refbank.server.ledger.receipt_signatures import trust_receipt_key
@@ -48,9 +48,9 @@ class ReviewApi:
             Endpoint("GET", pending, self.list_pending_contributions, READERS, "group"),
             Endpoint("GET", novel, self.rank_novel_contributions, READERS, "group"),
             Endpoint("GET", copies, self.list_near_copies, READERS, "group"),
-            Endpoint("PUT", item + "/kept-copies", self.keep_near_copies, ADMINISTRATORS, "group"),
-            Endpoint("PUT", item + "/approval", self.approve_contribution, ADMINISTRATORS, "group"),
-            Endpoint("PUT", item + "/rejection", self.reject_contribution, ADMINISTRATORS, "group"),
+            Endpoint("PUT", item + "/kept-copies", self.keep_near_copies, REVIEWERS, "group"),
+            Endpoint("PUT", item + "/approval", self.approve_contribution, REVIEWERS, "group"),
+            Endpoint("PUT", item + "/rejection", self.reject_contribution, REVIEWERS, "group"),
             Endpoint("GET", "/v1/receipt-keys", self.list_receipt_keys, ADMINISTRATORS, "storage"),
             Endpoint("PUT", key_path, self.restore_receipt_key, ADMINISTRATORS, "storage"),
             Endpoint("DELETE", blob_path, self.delete_held_blob, NODES),

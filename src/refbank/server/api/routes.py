@@ -16,8 +16,10 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 NODES: frozenset[Role] = frozenset({"node"})
 ADMINISTRATORS: frozenset[Role] = frozenset({"admin"})
 CONTRIBUTORS: frozenset[Role] = frozenset({"admin", "station"})
-READERS: frozenset[Role] = frozenset({"admin", "reader"})
-EVERYONE: frozenset[Role] = frozenset({"admin", "reader", "station", "node"})
+REVIEWERS: frozenset[Role] = frozenset({"admin", "reviewer"})
+REMOVERS: frozenset[Role] = REVIEWERS | CONTRIBUTORS  # A station removes only its own rows.
+READERS: frozenset[Role] = REVIEWERS | {"reader"}
+EVERYONE: frozenset[Role] = READERS | CONTRIBUTORS | NODES
 
 PART_TYPE = "/v1/part-types/{part_type}"
 PIECES_PATH = PART_TYPE + "/upload-pieces"

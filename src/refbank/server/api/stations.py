@@ -26,7 +26,15 @@ from refbank.server.api.requests import (
     parse_parameters,
     read_message,
 )
-from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, READERS, Endpoint
+from refbank.server.api.routes import (
+    CONTRIBUTORS,
+    EVERYONE,
+    NODES,
+    PART_TYPE,
+    READERS,
+    REMOVERS,
+    Endpoint,
+)
 from refbank.server.api.versions import Offset
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.station_ledger import read_station_changes
@@ -89,9 +97,9 @@ class StationApi:
             Endpoint("GET", station + "/reviews", self.list_station_reviews, CONTRIBUTORS, "group"),
             Endpoint("POST", cancellations, self.cancel_sequence, CONTRIBUTORS, "group"),
             Endpoint("POST", approvals, self.record_withdrawn_approval, CONTRIBUTORS, "group"),
-            Endpoint("GET", item + "/approvals", self.list_approvals, CONTRIBUTORS, "group"),
+            Endpoint("GET", item + "/approvals", self.list_approvals, REMOVERS, "group"),
             Endpoint("GET", retracted, self.export_retracted_vectors, EVERYONE, "group"),
-            Endpoint("GET", withdrawn, self.export_withdrawn_vectors, CONTRIBUTORS, "group"),
+            Endpoint("GET", withdrawn, self.export_withdrawn_vectors, REMOVERS, "group"),
             Endpoint(
                 "PUT", report, self.send_station_report, CONTRIBUTORS, "group", MAX_REPORT_BYTES
             ),

@@ -18,7 +18,7 @@ from refbank.server.api.requests import (
     parse_parameters,
     read_message,
 )
-from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, PART_TYPE, READERS, Endpoint
+from refbank.server.api.routes import EVERYONE, PART_TYPE, READERS, REMOVERS, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.node import Node
@@ -42,7 +42,7 @@ class WithdrawalApi:
             Endpoint("GET", pending, self.get_pending_removals, READERS, "group"),
             Endpoint("GET", vector, self.trace_vector, EVERYONE, "group"),
             Endpoint("GET", vector + "/approval", self.find_approval, READERS, "group"),
-            Endpoint("POST", PART_TYPE + "/withdrawals", self.withdraw_rows, CONTRIBUTORS, "group"),
+            Endpoint("POST", PART_TYPE + "/withdrawals", self.withdraw_rows, REMOVERS, "group"),
         ]
 
     async def _open_ledger(self, request: web.Request) -> tuple[Archive, Withdrawals]:

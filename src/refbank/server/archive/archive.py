@@ -16,6 +16,7 @@ from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
+from refbank.protocol.records import LedgerRecord, list_live_blobs
 from refbank.quorum import compute_majority, is_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
@@ -36,7 +37,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.part_types import skip_lost_versions
 from refbank.server.concurrency import Signal
 from refbank.server.ledger.held_uploads import list_held_blobs
-from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
+from refbank.server.ledger.tail import Entry, Tail, get_contribution_id, select_records
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.disk_reserve import check_upload_space
 from refbank.storage.packs import Digests, decode_digests
@@ -78,6 +79,7 @@ class Archive:
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
+        self.lost_records: list[LedgerRecord] = []  # likewise; they return without an operator
         self.unrepaired_digest: str | None = None  # a blob that the last repair could not fetch
         self.unpacked = UnpackedBlobs(store)
         self.collector = GarbageCollector(store.blobs)
@@ -87,6 +89,7 @@ class Archive:
         self._catch_up_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0
+        self._repaired_record_blobs: set[str] = set()
         self._full_repair_due_at = 0.0
         self._repaired_loss_count = 0
 
@@ -148,8 +151,12 @@ class Archive:
 
     async def replicate_entries(self, entries: Sequence[Entry]) -> None:
         """Return once a majority has copies of `entries`, which must be committed to the tail."""
+        digests = [entry.blob for entry in entries if isinstance(entry, Contribution)]
+        if blobs := [record.blob for record in select_records(entries) if record.blob]:
+            # A replaced record's blob may have been deleted.
+            digests += set(blobs) - set(await self.fetcher.find_missing_blobs(blobs))
         request = StoreRequest(
-            digests=[entry.blob for entry in entries if isinstance(entry, Contribution)],
+            digests=digests,
             source_id=self._peers.member.node_id,
             head_version=self.version,
             entries=list(entries),
@@ -314,6 +321,8 @@ class Archive:
         orphans = await asyncio.to_thread(
             exclude_published, exclude_pending(entries, tail), self.store.history, self.version
         )
+        self.lost_records = select_records(orphans)
+        orphans = [entry for entry in orphans if not isinstance(entry, LedgerRecord)]
         if orphans and orphans != self.orphans:
             logger.warning(
                 "this node keeps %d acknowledged entries of part_type=%s that the cluster lacks",
@@ -356,6 +365,28 @@ class Archive:
         if errors:
             raise errors[0]
 
+    async def fetch_record_blobs(self, digests: Sequence[str]) -> list[str]:
+        """Return those that no admitted node has, since a later record may have replaced theirs.
+
+        Raises MissingBlobError if a transfer fails.
+        """
+        try:
+            await self.fetcher.fetch_blobs(digests)
+        except MissingBlobError:
+            missing = await self.fetcher.find_missing_blobs(digests)
+            admitted = self._peers.list_admitted(self.list_group())
+            if await self.confirm_missing_blobs(admitted, missing) != missing:
+                raise
+            return missing
+        return []
+
+    async def _repair_record_blobs(self, tail: Tail, *, is_complete: bool) -> None:
+        digests = set(list_live_blobs(self.store.history.records.compute_latest(tail.records)))
+        unchecked = digests if is_complete else digests - self._repaired_record_blobs
+        if unchecked:
+            await self.fetch_record_blobs(list(unchecked))
+        self._repaired_record_blobs = digests
+
     @property
     def has_lost_blobs(self) -> bool:
         """Whether a blob or a pack has been lost since the start of the last complete repair."""
@@ -370,6 +401,7 @@ class Archive:
             await self.fetcher.fetch_blobs(tail.list_blobs())
         finally:
             await self.fetch_permanent_blobs(after_version)
+        await self._repair_record_blobs(tail, is_complete=is_complete)
         # A held upload is deleted when it is reviewed, and its station can send it again.
         with contextlib.suppress(MissingBlobError):
             await self.fetcher.fetch_blobs(await self._list_held_blobs())
@@ -403,7 +435,9 @@ class Archive:
                 self.unpacked.classify_loose_blobs, digests
             )
             referenced = await self._list_retained_blobs()
+            referenced.update(list_live_blobs(self.store.history.records.compute_latest()))
             entries = await asyncio.to_thread(self.copies.list_entries)
+        referenced.update(record.blob for record in select_records(entries) if record.blob)
         referenced.update(entry.blob for entry in entries if isinstance(entry, Contribution))
         # Read after `version`, so it includes every hold that was conditional on an earlier head.
         referenced.update(await self._list_held_blobs())

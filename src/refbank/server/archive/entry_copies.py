@@ -21,7 +21,8 @@ from refbank.banks.store import PartTypeStore, read_ledger_chunk
 from refbank.formats import decode_record
 from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawal
 from refbank.protocol.limits import validate_name
-from refbank.protocol.removals import convert_to_removal, convert_to_stored
+from refbank.protocol.records import LedgerRecord
+from refbank.protocol.removals import StoredRemoval, convert_to_removal, convert_to_stored
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
 from refbank.system.files import (
@@ -36,7 +37,7 @@ ENTRY_COPIES_PATH = "/internal/entry-copies"
 MISSING_BLOBS_PATH = "/internal/part-types/{part_type}/missing-blobs"
 PART_TYPES_DIRECTORY_NAME = "part-types"
 _WRITE_THREAD_COUNT = 8
-_KINDS = ("contribution", "retraction", "withdrawal", "removal")
+_KINDS = ("contribution", "retraction", "withdrawal", "removal", "record")
 
 EntriesByPartType = dict[str, list[Entry]]
 
@@ -66,6 +67,8 @@ def get_entry_key(entry: Entry) -> tuple[str, str]:
         return "withdrawal", entry.withdrawal_id
     if isinstance(entry, Removal):
         return "removal", entry.removal_id
+    if isinstance(entry, LedgerRecord):
+        return "record", entry.record_id
     kind = "retraction" if isinstance(entry, Retraction) else "contribution"
     return kind, get_contribution_id(entry)
 
@@ -74,12 +77,14 @@ def exclude_published(entries: Sequence[Entry], history: History, max_version: i
     """Return the `entries` that no version of `history` up to `max_version` lists."""
     indices = history.find_indices(list(map(get_contribution_id, entries))).tolist()
     versions = history.get_table()["version"]
-    removals = [convert_to_removal(e) for e in entries if not isinstance(e, Contribution)]
+    removals = [convert_to_removal(e) for e in entries if isinstance(e, StoredRemoval)]
     unrecorded = set(history.exclude_recorded(removals, max_version))
 
     def is_published(entry: Entry, index: int) -> bool:
         if isinstance(entry, Contribution):
             return index >= 0 and bool(versions[index] <= max_version)
+        if isinstance(entry, LedgerRecord):
+            return history.records.is_listed(entry, max_version)
         if (
             isinstance(entry, Withdrawal)
             and 0 < history.get_withdrawal_version(entry) <= max_version
@@ -91,8 +96,8 @@ def exclude_published(entries: Sequence[Entry], history: History, max_version: i
 
 
 def _identify_entry(entry: Entry) -> str:
-    if isinstance(entry, Contribution):
-        return entry.receipt.contribution_id
+    if isinstance(entry, Contribution | LedgerRecord):
+        return get_contribution_id(entry)
     return convert_to_removal(entry).removal_id
 
 
@@ -189,7 +194,8 @@ class EntryCopies:
                 *chunk.withdrawals,
                 *map(convert_to_stored, chunk.removals),
             ]
-            self.write_entries([*removals, *(entry.contribution for entry in chunk.entries)])
+            contributions = [entry.contribution for entry in chunk.entries]
+            self.write_entries([*removals, *contributions, *chunk.records])
 
     def _read_copy(self, path: Path) -> Entry | None:
         if (content := read_checked_file(path)) is None:

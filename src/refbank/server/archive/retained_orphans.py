@@ -14,6 +14,7 @@ from pathlib import Path
 from refbank.banks.store import PartTypeStore, open_blob_store
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.messages import Tombstone
+from refbank.protocol.records import LedgerRecord
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.ledger.tail import Entry, get_contribution_id
 from refbank.storage.blobs import MissingBlobError
@@ -43,7 +44,8 @@ class RetainedOrphans:
         entries = [
             entry
             for entry in source.list_entries()
-            if has_only_orphans or get_contribution_id(entry) in orphan_ids
+            if not isinstance(entry, LedgerRecord)
+            and (has_only_orphans or get_contribution_id(entry) in orphan_ids)
         ]
         if not entries:
             return

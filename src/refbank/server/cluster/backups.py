@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from refbank.errors import UnavailableError
 from refbank.protocol.backups import (
     BACKUP_WAIT_SECONDS,
+    DATA_KIND,
     BackupChanges,
     BackupConfirmation,
     Decision,
@@ -106,7 +107,7 @@ def list_backup_problems(records: Mapping[str, Record], now: float) -> Iterator[
     is_tracked = state.has_backup or state.is_restored
     for record in decode_pending_records(records).values() if is_tracked else ():
         is_being_copied = has_follower and abs(now - record.decision.created_at) < 1.0
-        if not record.backup_ids and not is_being_copied:
+        if not record.backup_ids and not is_being_copied and record.decision.kind != DATA_KIND:
             by_subject[record.decision.subject].append(record)
     for subject, pending in by_subject.items():
         pending.sort(key=lambda record: -record.decision.created_at)
@@ -293,7 +294,8 @@ class Backups:
         combined_key = format_pending_key(subject, _COMBINED_ID)
         deleted_keys = [key for key in names if key != combined_key][: _BATCH_SIZE - 1]
         read_keys = {*deleted_keys, combined_key} & snapshot.records.keys()
-        records = decode_pending_records({key: snapshot.records[key] for key in read_keys}).values()
+        records = [*decode_pending_records({k: snapshot.records[k] for k in read_keys}).values()]
+        records = [r for r in records if r.decision.kind != DATA_KIND] or records
         combined = PendingRecord(
             decision=max((r.decision for r in records), key=lambda decision: decision.created_at),
             count=sum(record.count for record in records),

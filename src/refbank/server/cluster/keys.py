@@ -97,8 +97,17 @@ def format_removal_prefix(part_type: str) -> str:
     return f"{format_entry_prefix(part_type)}removal/"
 
 
+def format_record_prefix(part_type: str) -> str:
+    return f"{format_entry_prefix(part_type)}record/"
+
+
+def format_record_marker_key(part_type: str, record_key: str) -> str:
+    """Each record with `record_key` writes it, so that concurrent ones conflict."""
+    return f"{format_tail_prefix(part_type)}record-markers/{record_key}"
+
+
 def format_removal_revision_key(part_type: str) -> str:
-    """Each append of removals writes it, also one that needs no version. A commit checks it."""
+    """Each append of removals or records writes it, since a commit must not drop them unlisted."""
     return f"{format_tail_prefix(part_type)}removal-revision"
 
 
@@ -134,6 +143,7 @@ def list_prefixes_except_retractions(part_type: str) -> list[str]:
         format_contribution_key(part_type, ""),
         format_withdrawal_prefix(part_type),
         format_staged_prefix(part_type),
+        format_record_prefix(part_type),
         f"{format_tail_prefix(part_type)}sequences/",
     ]
 

@@ -1,4 +1,4 @@
-"""Adds the removals among this node's orphans to the removal set, without an operator.
+"""Adds the removals and records that the cluster has lost to their sets, without an operator.
 
 A contribution's ID determines its rows, so a removal names the same rows in every history.
 """
@@ -6,21 +6,18 @@ A contribution's ID determines its rows, so a removal names the same rows in eve
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
-from refbank.protocol.ledger import Contribution, Removal
-from refbank.protocol.removals import convert_to_stored, unite_removals
+from refbank.protocol.ledger import Removal
+from refbank.protocol.records import LedgerRecord
+from refbank.protocol.removals import convert_to_stored
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger.side_tables import create_upgrade_error, uses_side_tables
-from refbank.server.ledger.tail import Entry, encode_entries
-
-
-def select_removals(entries: Iterable[Entry]) -> list[Removal]:
-    return unite_removals(entry for entry in entries if not isinstance(entry, Contribution))
+from refbank.server.ledger.tail import encode_entries, select_removals
 
 
 async def repeat_removals(archive: Archive) -> None:
@@ -29,7 +26,13 @@ async def repeat_removals(archive: Archive) -> None:
 
 
 class OrphanedRemovals:
-    def __init__(self, coordinator: Coordinator, archives: Archives) -> None:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        archives: Archives,
+        add_records: Callable[[Archive, Sequence[LedgerRecord]], Awaitable[None]],
+    ) -> None:
+        self._add_records = add_records
         self._coordinator, self._archives = coordinator, archives
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         # By part type ID: the state of the last complete pass. Side tables leave orphans behind.
@@ -53,6 +56,9 @@ class OrphanedRemovals:
                 return
 
     async def _repeat_if_changed(self, archive: Archive) -> None:
+        if archive.lost_records:
+            await self._add_records(archive, archive.lost_records)
+            await archive.reconcile_copies()
         catalog, removals = self._catalog, select_removals(archive.orphans)
         state = (catalog.position[0], catalog.feature_level, archive.version, removals)
         if removals and self._completed.get(archive.part_type_id) != state:
@@ -65,6 +71,6 @@ class OrphanedRemovals:
             return
         existing = {(p.name, p.part_type_id) for p in self._catalog.part_types.values()}
         archives = [a for a in self._archives.list_opened() if (a.name, a.part_type_id) in existing]
-        passes = [self._repeat_if_changed(archive) for archive in archives if archive.orphans]
+        passes = [self._repeat_if_changed(a) for a in archives if a.orphans or a.lost_records]
         for error in filter(None, await asyncio.gather(*passes, return_exceptions=True)):
             raise error

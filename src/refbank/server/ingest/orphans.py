@@ -18,7 +18,7 @@ from refbank.protocol.ledger import Contribution, Removal
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.part_type_ids import get_part_type_name
-from refbank.protocol.removals import select_retractions, select_withdrawals, unite_removals
+from refbank.protocol.removals import select_retractions, select_withdrawals
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -26,10 +26,9 @@ from refbank.server.archive.entry_copies import EntriesByPartType
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.ingest import Ingest, list_upload_keys
-from refbank.server.ingest.orphaned_removals import select_removals
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger.ingest_decision import Upload
-from refbank.server.ledger.tail import Entry, get_contribution_id
+from refbank.server.ledger.tail import Entry, get_contribution_id, select_removals
 from refbank.storage.blobs import MissingBlobError
 
 ORPHANS_PATH = "/internal/orphans"
@@ -72,7 +71,7 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
                 if isinstance(entry, Contribution):
                     item.contribution = item.contribution or entry
                 else:
-                    item.removals = unite_removals([*item.removals, entry])
+                    item.removals = select_removals([*item.removals, entry])
     return sorted(
         combined.values(),
         key=lambda x: (

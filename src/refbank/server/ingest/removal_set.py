@@ -25,13 +25,11 @@ from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.side_tables import encode_side_table_record, uses_side_tables
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
-from refbank.server.ledger.tail import encode_entries
+from refbank.server.ledger.tail import MAX_IDLE_TAIL_BYTES, encode_entries
 
 _TRANSACTION_REMOVAL_COUNT = 100  # The metadata store limits a transaction's operations.
 _REPLICATED_REMOVAL_COUNT = 1000
 _MAX_BATCH_BYTES = 1_200_000
-# Removals that change no row wait for the next version, unless they make the tail this large.
-_MAX_IDLE_TAIL_BYTES = 2**18
 _PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
 
 logger = logging.getLogger(__name__)
@@ -75,7 +73,7 @@ class RemovalSet(Ledger):
         """Append `removals` in one transaction. Return False if `snapshot` is outdated."""
         name, puts = self._name, encode_entries(self._name, *map(convert_to_stored, removals))
         values = [r.value for key, r in snapshot.records.items() if key.startswith(keys.TAILS)]
-        is_large = sum(map(len, [*values, *puts.values()])) > _MAX_IDLE_TAIL_BYTES
+        is_large = sum(map(len, [*values, *puts.values()])) > MAX_IDLE_TAIL_BYTES
         overwrites = {**(overwrites or {}), **_encode_decision(name, removals)}
         overwrites[keys.format_removal_revision_key(name)] = b"1"
         if removes_rows:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -223,11 +224,13 @@ class LedgerSnapshot:
         if uses_side_tables(self.records):  # The commit then leaves those tables as they are.
             unrecorded = self._history.exclude_recorded(own)
         applied_ids = {removal.removal_id for removal in applied}
+        is_listed = self._history.records.is_listed
         return Tail(
             self.tail.contributions,
             select_retractions(applied),
             select_withdrawals(applied),
             tuple(removal for removal in unrecorded if removal.removal_id not in applied_ids),
+            records=tuple(r for r in self.tail.records if not is_listed(r, math.inf)),
         )
 
     def _add_pending(

@@ -3,24 +3,29 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar
 
 import msgspec
 
 from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawal
-from refbank.protocol.removals import StoredRemoval
+from refbank.protocol.records import LedgerRecord
+from refbank.protocol.removals import StoredRemoval, unite_removals
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
 T = TypeVar("T")
-Entry = Contribution | StoredRemoval
+Entry = Contribution | StoredRemoval | LedgerRecord
 ENTRY_DECODER: msgspec.json.Decoder[Entry] = msgspec.json.Decoder(Entry)
+# Entries that change no row wait for the next version, unless they make the tail this large.
+MAX_IDLE_TAIL_BYTES = 2**18
 
 
 def get_contribution_id(entry: Entry) -> str:
-    """The withdrawal of a batch names no contribution, so its own ID stands in."""
+    """A record and the withdrawal of a batch name no contribution, so their own IDs stand in."""
+    if isinstance(entry, LedgerRecord):
+        return entry.record_id
     if isinstance(entry, Removal):
         return entry.contribution_id or entry.removal_id
     return (entry.receipt if isinstance(entry, Contribution) else entry).contribution_id
@@ -29,9 +34,17 @@ def get_contribution_id(entry: Entry) -> str:
 def get_entry_time(entry: Entry) -> float:
     if isinstance(entry, Contribution):
         return entry.resent_at or entry.receipt.acknowledged_at
-    if isinstance(entry, Removal):
+    if isinstance(entry, Removal | LedgerRecord):
         return entry.created_at
     return entry.retracted_at if isinstance(entry, Retraction) else entry.withdrawn_at
+
+
+def select_removals(entries: Iterable[Entry]) -> list[Removal]:
+    return unite_removals(entry for entry in entries if isinstance(entry, StoredRemoval))
+
+
+def select_records(entries: Iterable[Entry]) -> list[LedgerRecord]:
+    return [entry for entry in entries if isinstance(entry, LedgerRecord)]
 
 
 def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
@@ -43,6 +56,8 @@ def format_entry_keys(part_type: str, entry: Entry) -> list[str]:
         return [prefix + entry.withdrawal_id]
     if isinstance(entry, Removal):
         return [keys.format_removal_prefix(part_type) + entry.removal_id]
+    if isinstance(entry, LedgerRecord):
+        return [keys.format_record_prefix(part_type) + entry.record_id]
     receipt = entry.receipt
     return [
         keys.format_contribution_key(part_type, receipt.contribution_id),
@@ -86,6 +101,7 @@ class Tail:
     removals: tuple[Removal, ...] = ()
     # Since when a removal has needed a version. A repeated one is older than that.
     removals_due_at: float = field(default=-math.inf, compare=False)
+    records: tuple[LedgerRecord, ...] = field(default=(), compare=False)  # They need no version.
 
     @classmethod
     def decode(cls, records: Mapping[str, Record], part_type: str) -> Tail:
@@ -104,6 +120,7 @@ class Tail:
             tuple(entry for entry in entries if isinstance(entry, Withdrawal)),
             tuple(entry for entry in entries if isinstance(entry, Removal)),
             removals_due_at,
+            tuple(select_records(entries)),
         )
 
     @property
@@ -121,7 +138,7 @@ class Tail:
         return [*self.retractions, *self.withdrawals, *self.removals]
 
     def list_entries(self) -> list[Entry]:
-        return [*self.contributions, *self.list_removals()]
+        return [*self.contributions, *self.list_removals(), *self.records]
 
     @property
     def retracted_ids(self) -> set[str]:
@@ -136,4 +153,5 @@ class Tail:
             _exclude_items(self.retractions, earlier.retractions),
             _exclude_items(self.withdrawals, earlier.withdrawals),
             _exclude_items(self.removals, earlier.removals),
+            records=_exclude_items(self.records, earlier.records),
         )

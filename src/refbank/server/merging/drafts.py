@@ -124,6 +124,7 @@ class DraftBuilder:
                 services.thread_count,
                 withdrawals=new.withdrawals,
                 removals=new.removals,
+                records=new.records,
                 recompute=recompute,
                 compaction=self.compaction,
                 may_compact=may_compact,

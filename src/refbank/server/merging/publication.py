@@ -81,6 +81,7 @@ class Publication:
             keys.ROLLBACKS + self._name,
             keys.DISK_RESETS,
             *list_ledger_keys(self._name),
+            keys.format_record_prefix(self._name),
             keys.format_priority_key(self._name, ""),
             keys.format_radius_key(self._name, ""),
             self.lease.merger_key,

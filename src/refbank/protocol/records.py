@@ -1,0 +1,135 @@
+"""Confirmed records: audit entries, evaluation parts and stations' defects. No I/O.
+
+Like the removal set, a set of records only grows, so every recovery is a set union. A record with a
+`key` replaces the value of the earlier records with that key. Times are Unix seconds.
+"""
+
+from __future__ import annotations
+
+import secrets
+import time
+from collections.abc import Iterable, Mapping
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from refbank.protocol.limits import MAX_SEQUENCE
+
+RecordId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
+BlobDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
+Label = Literal["good", "defective"]
+AuditAction = Literal[
+    "approval",
+    "calibration",
+    "configuration",
+    "creation",
+    "credential",
+    "defect_removal",
+    "deletion",
+    "dismissal",
+    "evaluation_part_removal",
+    "kept_copies",
+    "member_addition",
+    "member_removal",
+    "override",
+    "promotion",
+    "promotion_policy",
+    "reactivation",
+    "rejection",
+    "resize",
+    "retirement",
+    "retraction",
+    "revert",
+    "revocation",
+    "withdrawal",
+]
+
+
+class AuditedAction(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    action: AuditAction
+    description: str  # of what it affects, for people
+    operator: str | None = None  # the person whom a station has named
+
+
+class StoredPart(
+    msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="evaluation_part"
+):
+    part_id: str
+    label: Label
+    defect_class: str | None = None
+    patch_count: int
+    digest: str  # BLAKE3 of the little-endian float32 patches
+
+
+class StoredDefect(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="defect"):
+    station_id: str
+    defect_id: str
+    patch_count: int
+    digest: str  # of the registered patches
+    is_dismissed: bool = False
+
+
+class StoredThreshold(msgspec.Struct, frozen=True, kw_only=True, tag="threshold"):
+    station_id: str
+    threshold: float
+    threshold_cap: float
+    credential_id: str  # that has reported it
+
+
+class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
+    record_id: RecordId
+    author: str
+    reason: str | None = None
+    created_at: float
+    audit: AuditedAction | None = None  # With it, the record is an entry of the audit log.
+    key: str | None = None
+    sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] = 0  # orders the records of one key
+    value: StoredPart | StoredDefect | StoredThreshold | None = None  # None deletes the key
+    blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
+
+
+class RecordList(msgspec.Struct, frozen=True, kw_only=True):
+    """One page. The last one includes the records that no version lists yet."""
+
+    records: list[LedgerRecord]
+    next_after_version: int | None = None  # of the next query; None on the last page
+    blobs: list[str] = []  # on the last page: those of all records that are not replaced
+
+
+def create_record(author: str, reason: str | None = None) -> LedgerRecord:
+    return LedgerRecord(
+        record_id=secrets.token_hex(16), author=author, reason=reason, created_at=time.time()
+    )
+
+
+def create_audit_record(
+    action: AuditAction,
+    *,
+    author: str,
+    reason: str | None,
+    description: str,
+) -> LedgerRecord:
+    audit = AuditedAction(action=action, description=description)
+    return msgspec.structs.replace(create_record(author, reason), audit=audit)
+
+
+def compute_next_sequence(previous: LedgerRecord | None, now: float) -> int:
+    """The time orders a record after a lost one, which a recovery may bring back."""
+    return max(previous.sequence + 1 if previous else 0, int(now * 1000))
+
+
+def unite_records(records: Iterable[LedgerRecord]) -> list[LedgerRecord]:
+    return list({record.record_id: record for record in records}.values())
+
+
+def apply_records(latest: dict[str, LedgerRecord], records: Iterable[LedgerRecord]) -> None:
+    """Update the latest record of each key. The result does not depend on the order."""
+    for record in records:
+        if record.key is not None:
+            pair = (record, latest.get(record.key, record))
+            latest[record.key] = max(pair, key=lambda item: (item.sequence, item.record_id))
+
+
+def list_live_blobs(latest: Mapping[str, LedgerRecord]) -> list[str]:
+    return list(dict.fromkeys(record.blob for record in latest.values() if record.blob))

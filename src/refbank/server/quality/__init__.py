@@ -1,0 +1,1 @@
+"""Confirmed records, the audit log, evaluation sets and the promotion gate."""

@@ -10,30 +10,31 @@ the refbank package as `--node-source` or `--station-source`.
 
 import argparse
 import asyncio
-import contextlib
 import multiprocessing
-import os
-import resource
 import sys
-import tempfile
 import time
 from collections import Counter
 
 import numpy as np
-import psutil
 
+from benchmarks.uploads.pinned_cluster import (
+    NODE_COUNT,
+    add_cluster_options,
+    create_rows,
+    create_seed_rows,
+    create_tokens,
+    measure_cpu_seconds,
+    open_pinned_cluster,
+    run_process,
+)
 from refbank import AsyncClient
-from refbank.concurrency import log_loop_error, run_coroutine
+from refbank.concurrency import log_loop_error
 from refbank.errors import RefbankError
 from refbank.protocol import transport
-from refbank.protocol.credentials import create_credential
 from refbank.protocol.messages import PartTypeSettings
-from refbank.server.config import read_node_config
 from refbank.simulation.mixture import DIMENSION, Mixture
-from refbank.testing import LocalCluster
 from refbank.vectors import compute_vectors_digest
 
-NODE_COUNT = 3
 LIVE_ROW_COUNT, SEED_ROW_COUNT, CAPACITY = 20_000, 2000, 8000
 LIVE_STATION_COUNT, PART_INTERVAL_SECONDS = 20, 0.5
 QUIET_SECONDS = 15.0
@@ -49,13 +50,12 @@ async def run_stations(options, addresses, stations, barrier):
     asyncio.get_running_loop().set_exception_handler(log_loop_error)
     connections, create_socket = [], transport.create_keepalive_socket
     transport.create_keepalive_socket = lambda a: connections.append(a) or create_socket(a)
-    mixtures = [Mixture("clustered", index) for index in range(options.part_type_count)]
     endpoints, ca_certificate = addresses
 
     async def upload_rows(client, index, rows):
         try:
             receipt = await client.submit_contribution(
-                f"part-{index % len(mixtures)}",
+                f"part-{index % options.part_type_count}",
                 rows,
                 station_id=f"s{index}",
                 sequence=1,
@@ -70,7 +70,7 @@ async def run_stations(options, addresses, stations, barrier):
         (
             AsyncClient(endpoints, token, ca_certificate=ca_certificate),
             index,
-            mixtures[index % len(mixtures)].sample_patches(options.row_count, index % 24, index),
+            create_rows(options, index % options.part_type_count, options.row_count, index),
         )
         for index, token in stations
     ]
@@ -113,23 +113,10 @@ async def run_live_stations(addresses, tokens, barrier, stopped):
     return samples
 
 
-def run_process(cores, results, function, *arguments):
-    os.sched_setaffinity(0, cores)
-    results.put(run_coroutine(function(*arguments)))
-
-
-def create_tokens(cluster, count):
-    """Sign them here, since a node reads all earlier credentials to create one."""
-    keyring = read_node_config(cluster.get_config_path(0)).read_keyring()
-    return [keyring.issue_token(create_credential("station", f"s{i}")) for i in range(count)]
-
-
-def create_banks(client, part_type_count):
+def create_banks(client, options):
     banks = {"live": (create_live_rows(), LIVE_ROW_COUNT)}
-    for index in range(part_type_count):
-        mixture, row_count = Mixture("clustered", index), SEED_ROW_COUNT // 24
-        rows = [mixture.sample_patches(row_count, camera, 10**6) for camera in range(24)]
-        banks[f"part-{index}"] = (np.concatenate(rows), CAPACITY)
+    for index in range(options.part_type_count):
+        banks[f"part-{index}"] = (create_seed_rows(options, index, SEED_ROW_COUNT), CAPACITY)
     receipts = []
     for name, (rows, capacity) in banks.items():
         client.create_part_type(name, DIMENSION, capacity)
@@ -146,19 +133,13 @@ def count_outage_lines(cluster):
     return sum(log.count(message) for log in logs for message in OUTAGE_MESSAGES)
 
 
-def measure_node_seconds(cluster):
-    """Return the CPU time of the node processes, without etcd and the merges."""
-    nodes = [psutil.Process(cluster.get_process_id(index)) for index in range(NODE_COUNT)]
-    return sum(sum(node.cpu_times()[:2]) for node in nodes)
-
-
 def format_latencies(latencies):
     median, tail = 1000 * np.percentile(latencies, [50, 99], method="higher")
     return f"p50 {median:.1f} ms, p99 {tail:.1f} ms, {np.isinf(latencies).sum()} refused"
 
 
 def run_storm(cluster, options, live_core, load_cores):
-    create_banks(cluster.create_client(), options.part_type_count)
+    create_banks(cluster.create_client(), options)
     tokens = create_tokens(cluster, options.station_count + LIVE_STATION_COUNT)
     stations = list(enumerate(tokens[: options.station_count]))
     addresses, context = (cluster.endpoints, cluster.ca_certificate), multiprocessing
@@ -178,13 +159,14 @@ def run_storm(cluster, options, live_core, load_cores):
     barrier.wait(600)
     ready.wait(600)
     time.sleep(QUIET_SECONDS)
-    line_count, node_seconds = count_outage_lines(cluster), measure_node_seconds(cluster)
+    line_count, cpu_seconds = count_outage_lines(cluster), measure_cpu_seconds(cluster)
     barrier.wait()
     started_at = time.time()
     print("the storm begins; the nodes' process IDs are", *map(cluster.get_process_id, range(3)))
+    sys.stdout.flush()
     outputs = [results.get(timeout=options.timeout_seconds + 300) for _ in load_cores]
     line_count = count_outage_lines(cluster) - line_count
-    node_seconds = measure_node_seconds(cluster) - node_seconds
+    cpu_seconds = measure_cpu_seconds(cluster) - cpu_seconds
     stopped.set()
     due_times, latencies = np.array(live_results.get(timeout=60)).T
     outcomes = [outcome for output, _ in outputs for outcome in output]
@@ -197,7 +179,8 @@ def run_storm(cluster, options, live_core, load_cores):
     print("storm parts:", format_latencies(latencies[is_storm]))
     print(
         f"{sum(count for _, count in outputs) / len(outcomes):.1f} connections a station; "
-        f"{line_count} log lines of a lost node or quorum; {node_seconds:.0f} s of node CPU time"
+        f"{line_count} log lines of a lost node or quorum; CPU s:",
+        *(f"{kind} {seconds:.0f}" for kind, seconds in cpu_seconds.items()),
     )
     print(
         f"{len(times)} of {len(outcomes)} acknowledged, the last after {times.max(initial=0):.1f} "
@@ -212,32 +195,12 @@ def main():
     parser.add_argument("--station-count", type=int, default=7200)
     parser.add_argument("--part-type-count", type=int, default=1)
     parser.add_argument("--row-count", type=int, default=64, help="of each upload")
-    parser.add_argument("--cores-per-node", type=int, default=4)
     parser.add_argument("--timeout-seconds", type=float, default=60.0, help="of each upload")
-    parser.add_argument("--node-source")
     parser.add_argument("--station-source")
+    add_cluster_options(parser)
     options = parser.parse_args()
-    cores, count = sorted(os.sched_getaffinity(0)), options.cores_per_node
-    if len(other_cores := cores[NODE_COUNT * count :]) < 2:
-        parser.error(f"it needs {NODE_COUNT * count + 2} cores, but has {len(cores)}")
-    multiprocessing.set_start_method("spawn")
-    os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(OSError, ValueError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-
-    def pin_node(index):
-        return ["taskset", "-c", ",".join(map(str, cores[index * count : (index + 1) * count]))]
-
-    node_options = {
-        "command_prefix": pin_node,
-        "environment": {"PYTHONPATH": options.node_source} if options.node_source else None,
-    }
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        LocalCluster(directory, NODE_COUNT, "etcd", tls=True, **node_options) as cluster,
-    ):
-        run_storm(cluster, options, other_cores[0], other_cores[1:])
+    with open_pinned_cluster(options) as (cluster, cores):
+        run_storm(cluster, options, cores[0], cores[1:])
 
 
 if __name__ == "__main__":

@@ -129,7 +129,7 @@ def test_unknown_format_version_is_refused(tmp_path):
 
 def test_tls_is_used_unless_every_host_is_loopback():
     loopback = [NodeSpec(host="localhost"), NodeSpec(host="127.0.0.2"), NodeSpec(host="::1")]
-    for nodes, scheme in ((loopback, "http:"), ([*loopback, NODES[0]], "https:")):
+    for nodes, scheme in ((loopback, "http:"), (NODES[:1], "https:")):
         assert all(m.url.startswith(scheme) for m in create_members(nodes, metadata="sqlite"))
 
 

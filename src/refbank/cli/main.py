@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable, Sequence
 from importlib import import_module
 from pathlib import Path
-from typing import Any
+from typing import Annotated, Any
 
 import typer
 
@@ -44,6 +44,20 @@ def _skip_command() -> None:
     """Stands in for the commands that are only listed."""
 
 
+def _print_release(is_requested: bool) -> None:
+    if is_requested:
+        print(f"refbank {import_module('importlib.metadata').version('refbank')}")
+        raise typer.Exit
+
+
+def _read_global_options(
+    _version: Annotated[
+        bool, typer.Option("--version", callback=_print_release, help="Print the release.")
+    ] = False,
+) -> None:
+    pass
+
+
 def create_application(command_name: str | None) -> typer.Typer:
     application = typer.Typer(
         name="refbank",
@@ -52,6 +66,7 @@ def create_application(command_name: str | None) -> typer.Typer:
         add_completion=False,
         pretty_exceptions_enable=False,
     )
+    application.callback()(_read_global_options)
     for name, (target, summary) in COMMANDS.items():
         command = _skip_command
         if name == command_name:

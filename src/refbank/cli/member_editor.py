@@ -31,6 +31,7 @@ from refbank.deployment.processes import (
 from refbank.deployment.topology import (
     DEFAULT_PORT,
     NodeSpec,
+    check_member_host,
     check_members,
     check_sqlite_hosts,
     create_member,
@@ -114,6 +115,7 @@ class MemberEditor:
                 tls=description.members[0].url.startswith("https:"),
                 voting=spec.storage and sum(other.voting for other in others) < MAX_VOTER_COUNT,
             )
+        check_member_host(member, others)
         check_members([*others, member])
         check_member_names(member, others)
         cluster.check_new_member(member)

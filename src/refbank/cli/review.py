@@ -212,6 +212,7 @@ def approve_contributions(
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="Limit for each approval, which waits for a full backlog.")
     ] = PUBLICATION_TIMEOUT_SECONDS,
+    _yes: Annotated[bool, typer.Option("--yes", help="An approval never asks.")] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:

@@ -147,7 +147,19 @@ def create_members(
         for index, node in enumerate(nodes)
     ]
     check_new_cluster(members)
+    for member in members:
+        check_member_host(member, members)
     return members
+
+
+def check_member_host(member: Member, others: Sequence[Member]) -> None:
+    """Refuse a new loopback address in a cluster of several machines."""
+    remote_hosts = [host for host in map(get_host, others) if not is_loopback_host(host)]
+    if remote_hosts and is_loopback_host(host := get_host(member)):
+        raise InvalidInputError(
+            f"node_id={member.node_id!r} has the loopback host={host!r}, which the node on "
+            f"host={remote_hosts[0]!r} cannot reach; set host to its machine's name or address"
+        )
 
 
 def check_members(members: Sequence[Member]) -> None:

@@ -15,12 +15,13 @@ MIN_REDUNDANT_NODE_COUNT = 3  # the smallest set that keeps its majority when on
 
 
 def check_new_name(name: str, existing_names: Collection[str], parameter: str) -> None:
-    """Refuse a new `name` that differs from an existing one only by case."""
-    similar = [other for other in existing_names if other.casefold() == name.casefold()]
+    """Refuse a new `name` that differs from an existing one only by case or a final dot."""
+    key = name.casefold().rstrip(".")
+    similar = [other for other in existing_names if other.casefold().rstrip(".") == key]
     if similar and name not in similar:
         raise InvalidInputError(
             f"{parameter}={name!r} differs from the existing {parameter}={min(similar)!r} only by "
-            "case; use that spelling, or a distinct name"
+            "case or a final dot; use that spelling, or a distinct name"
         )
 
 

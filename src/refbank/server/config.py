@@ -48,6 +48,11 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     def __post_init__(self) -> None:
         for member in self.members:
             validate_name(member.node_id, "node_id")
+            parts = urlsplit(member.url)
+            if parts.scheme not in ("http", "https") or not parts.hostname or not parts.port:
+                raise InvalidInputError(
+                    f"node_id={member.node_id!r} has url={member.url!r}; expected https://HOST:PORT"
+                )
         if all(member.node_id != self.node_id for member in self.members):
             raise InvalidInputError(f"members has no entry for node_id={self.node_id!r}")
         if self.metadata == "sqlite" and self.sqlite_file is None:

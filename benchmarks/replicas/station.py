@@ -52,7 +52,7 @@ THREAD_COUNT = 4
 BUSY_CORE_SHARE = 0.2  # A part is "during an update" if the station used this much before it.
 PHASES = ("steady", "restart", "updates", "sync", "outage")
 
-worker = SimpleNamespace()  # the state of a worker process
+worker = SimpleNamespace(hour=0)  # the state of a worker process
 
 
 def prepare_worker(options, cgroup):
@@ -66,6 +66,7 @@ def open_station(options, endpoints, token, directory):
     part, started_at = worker.workload.sample_part(1), time.perf_counter()
     client = Client(endpoints, token, site="plant")
     settings = {"station_id": "s", "scoring": "local", "thread_count": THREAD_COUNT}
+    settings["clock"] = lambda: time.time() + 3600 * worker.hour
     if options.replica_memory_bytes:
         settings["replica_memory_bytes"] = options.replica_memory_bytes
     worker.station = Station(client, PART_TYPE, state_directory=directory, **settings)
@@ -75,7 +76,8 @@ def open_station(options, endpoints, token, directory):
 
 
 def calibrate_station():
-    worker.station.calibrate_threshold(worker.workload.sample_part(10**8 + i) for i in range(99))
+    parts = (worker.workload.sample_part(10**8 + i) for i in range(99))
+    worker.station.calibrate_threshold(parts, allow_young_bank=True)
 
 
 def inspect_part(part):
@@ -115,15 +117,16 @@ def run_line(function, first_index, part_count, started_at, stop_path=None, get_
 
 def run_line_beside_syncs(stop_path):
     """Return the line's records, and the Unix times at which each sync started and ended."""
-    parts, intervals = [worker.workload.sample_part(3 * 10**9 + 20 * i + 1) for i in range(216)], []
+    parts = [worker.workload.sample_approved_part(3 * 10**9 + 20 * i + 1) for i in range(216)]
+    intervals = []
 
     def run_syncs():
         try:
             for hour_parts in (parts[:72], parts[72:144], parts[144:]):
                 time.sleep(10.0)
-                started_at = time.time()
+                started_at, worker.hour = time.time(), worker.hour + 1
                 for part in hour_parts:
-                    worker.station.add_approved_patches(part)
+                    worker.station.confirm_batch(worker.station.add_approved_patches(part))
                 worker.station.sync_contributions(timeout_seconds=TIMEOUT_SECONDS)
                 intervals.append((started_at, time.time()))
         finally:
@@ -349,7 +352,7 @@ def copy_file(source, target):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--profile", choices=PROFILES, default="clustered")
-    parser.add_argument("--features-directory", type=Path, help="real tiles, instead of --profile")
+    parser.add_argument("--features-directory", type=Path, help="from benchmarks.real_bank")
     parser.add_argument("--row-count", type=int, default=2_000_000)
     parser.add_argument("--dimension", type=int, default=DIMENSION, help="at least 256")
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)

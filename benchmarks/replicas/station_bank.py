@@ -11,7 +11,6 @@ from refbank.simulation.mixture import DIMENSION, Mixture
 PART_TYPE = "part"
 TIMEOUT_SECONDS = 3600.0
 UPLOAD_BYTES = 200 * 2**20
-HELD_OUT_TILE_COUNT = 150
 # Shares of the final rows. A router is due once the bank has doubled, and a base after 20%.
 ROUTER_SHARE, BASE_SHARE, START_SHARE = 0.505, 0.815, 0.96
 
@@ -38,25 +37,37 @@ class MixtureWorkload:
         part = self._mixture.sample_image(0, index, 40 * (index % 20 == 0))
         return self._widen_rows(part, [1, index])
 
+    sample_approved_part = sample_part
 
-class TileWorkload:
-    """The output of tile_features.py, which has at most about 600,000 rows for a bank."""
+
+class RealWorkload:
+    """The output of benchmarks/real_bank.py. Further rows lie between two adjacent patches."""
 
     def __init__(self, directory):
-        images = np.load(directory / "tile_normal.npy", mmap_mode="r")
-        self.dimension, self._parts = images.shape[2], images[-HELD_OUT_TILE_COUNT:]
-        self._rows = images[:-HELD_OUT_TILE_COUNT].reshape(-1, self.dimension)
+        self._rows = np.load(directory / "bank.npy", mmap_mode="r")
+        self._parts = np.load(directory / "normal.npy", mmap_mode="r")
+        self.dimension = self._rows.shape[1]
 
     def sample_rows(self, count, first_index):
-        return np.array(self._rows[first_index : first_index + count], np.float32)
+        if first_index + count <= len(self._rows):
+            return np.array(self._rows[first_index : first_index + count])
+        rng = np.random.default_rng(first_index)
+        rows = self._rows[rng.integers(len(self._rows) - count) :][: count + 1]
+        return np.asarray(rows[:-1] + rng.uniform(0.3, 0.7) * (rows[1:] - rows[:-1]))
 
     def sample_part(self, index):
-        return np.array(self._parts[index % len(self._parts)], np.float32)
+        """Each is a held-out image, shifted by a random fraction of a patch."""
+        part = np.array(self._parts[index % len(self._parts)])
+        part[:-1] += np.random.default_rng(index).uniform(0, 0.1) * (part[1:] - part[:-1])
+        return part
+
+    def sample_approved_part(self, index):
+        return self.sample_rows(self._parts.shape[1], index)
 
 
 def create_workload(options):
     if options.features_directory:
-        return TileWorkload(options.features_directory)
+        return RealWorkload(options.features_directory)
     return MixtureWorkload(options.profile, options.dimension, options.seed)
 
 

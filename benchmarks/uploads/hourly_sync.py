@@ -1,6 +1,6 @@
 """Time a station's sync hour after hour, while its uploads evict rows from a full bank.
 
-    taskset -c 0-3 python -m benchmarks.uploads.hourly_sync BANK.npy --dimension 1536 --image-count 4
+    python -m benchmarks.uploads.hourly_sync BANK.npy --dimension 1536 --image-count 4
 
 BANK.npy holds real features, 784 rows for each image. A row of a larger `--dimension` concatenates
 neighboring patches. A part has `--image-count` images, so 4 gives 3,136 patches. The station's

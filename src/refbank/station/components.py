@@ -27,6 +27,7 @@ from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, Calibrator
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.approvals import Approvals
+from refbank.station.contributions.budgets import Budgets
 from refbank.station.contributions.dimensions import adopt_dimension
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
@@ -53,8 +54,6 @@ from refbank.station.state_directory import open_state_directory
 from refbank.station.state_reader import StateReader
 from refbank.station.sync_status import SyncMonitor
 
-_RETAINED_DISK_SHARE = 0.25  # of the disk budget, for summaries that a version lists
-
 logger = logging.getLogger(__name__)
 
 
@@ -64,12 +63,6 @@ class Components:
     ) -> None:
         self.directory, self.options, self.is_closed = directory, options, False
         part_type, station_id = options.part_type, options.station_id
-        limits = SyncLimits(
-            thread_count=options.thread_count,
-            upload_vectors_per_hour=options.upload_vectors_per_hour,
-            retention_seconds=options.retention_seconds,
-            max_retained_bytes=int(_RETAINED_DISK_SHARE * options.disk_budget_bytes),
-        )
         self.outcomes = OutcomeWindow()
         self._dimension: int | None = None  # the last one that `_adopt_dimension` has stored
         with contextlib.ExitStack() as stack:
@@ -78,7 +71,10 @@ class Components:
             )
             self.audit = AuditTrail(directory, part_type, options.audit_budget_bytes)
             stack.callback(self.audit.close)
-            self.reference_set = ReferenceSet(self.database, options.disk_budget_bytes)
+            self.budgets = Budgets(
+                self.database, directory, options.upload_vectors_per_hour, options.disk_budget_bytes
+            )
+            self.reference_set = ReferenceSet(self.database, self.budgets)
             properties = self.database.read_properties()
             self._floor = VersionFloor(directory / "floor")
             stack.callback(self._floor.close)
@@ -105,7 +101,13 @@ class Components:
             stack.callback(self.paths.close)
             self.bank = dataclasses.replace(self.bank, scorer=self.paths)
             self.synchronizer = Synchronizer(
-                self.database, self.reference_set, self.binding, self._heads, limits, clock
+                self.database,
+                self.reference_set,
+                self.binding,
+                self._heads,
+                self.removals.get_removed_ids,
+                SyncLimits(self.budgets, options.thread_count, options.retention_seconds),
+                clock,
             )
             deposits = FloorDeposits(self.bank, station_id, self._floor)
             self._floor.announce_version = deposits.announce_floor

@@ -137,6 +137,10 @@ class Properties(msgspec.Struct, kw_only=True):
     is_part_type_unbound: bool = False  # no cluster has named the ID yet
     has_listed_incomplete_batches: bool = False  # from the patch states of format 4 and earlier
     last_consecutive_batch_id: int = 0  # Formats up to 4 issued every ID from 1 to this one.
+    recent_patch_counts: list[int] = []  # of the newest approved parts
+    # The entries that covered patches in the last summary before their acknowledgement. None if
+    # that is unknown, as in state of release 0.5.0.
+    covering_entry_ids: list[int] | None = None
 
 
 def _encode_properties(properties: Properties) -> bytes:
@@ -295,6 +299,10 @@ class Database:
             "SELECT (page_count - freelist_count) * page_size "
             "FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
         )
+        return int(self.run_query(statement)[0][0])
+
+    def count_file_bytes(self) -> int:
+        statement = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return int(self.run_query(statement)[0][0])
 
     def write_vectors(self, vectors: Vectors) -> int:

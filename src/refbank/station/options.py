@@ -35,9 +35,9 @@ class StationOptions:
     scoring: ScoringMode
     thread_count: int
     replica_memory_bytes: int | None
-    disk_budget_bytes: int
+    disk_budget_bytes: int | None
     audit_budget_bytes: int
-    upload_vectors_per_hour: int
+    upload_vectors_per_hour: int | None
     retention_seconds: float
     min_patch_count: int | None
     max_threshold_increase: float

@@ -47,8 +47,6 @@ from refbank.station.running_calls import RunningCalls, check_not_reentrant
 from refbank.station.sync_status import describe_upload_budget
 from refbank.vectors import convert_to_rows, quote_shape
 
-DEFAULT_DISK_BUDGET_BYTES = 16 * 2**30
-DEFAULT_UPLOAD_VECTORS_PER_HOUR = 16_384
 DEFAULT_RETENTION_SECONDS = 30 * 86_400.0
 DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 DEFAULT_WITHDRAWAL_REASON = "withdrawn at the station"
@@ -98,9 +96,9 @@ class Station:
         scoring: ScoringMode = "auto",
         thread_count: int | None = None,
         replica_memory_bytes: int | None = None,
-        disk_budget_bytes: int = DEFAULT_DISK_BUDGET_BYTES,
+        disk_budget_bytes: int | None = None,
         audit_budget_bytes: int = DEFAULT_AUDIT_BUDGET_BYTES,
-        upload_vectors_per_hour: int = DEFAULT_UPLOAD_VECTORS_PER_HOUR,
+        upload_vectors_per_hour: int | None = None,
         retention_seconds: float = DEFAULT_RETENTION_SECONDS,
         min_patch_count: int | None = None,
         max_threshold_increase: float = DEFAULT_MAX_THRESHOLD_INCREASE,
@@ -115,6 +113,9 @@ class Station:
         "auto" for the replica whenever this credential and PC can hold it and it is loaded.
         `thread_count` threads search the replica, and as many select a summary; by default one
         for each core, and at most 4.
+        `upload_vectors_per_hour` is by default 16,384 for each 800 patches of an approved part.
+        `disk_budget_bytes` is by default 16 GiB, and grows with a part's size up to half of the
+        disk's free space.
         `audit_budget_bytes` bounds the stored verdicts, of which the oldest are evicted.
         The replica keeps its rows in memory if they fit the available memory and
         `replica_memory_bytes`, and otherwise reads them from the disk. Its codes always stay.
@@ -307,7 +308,7 @@ class Station:
             budget_notice = describe_upload_budget(
                 components.reference_set.count_patches()[1],
                 properties.spent_vector_count,
-                components.options.upload_vectors_per_hour,
+                components.budgets.compute_upload_vectors_per_hour(),
             )
             components.sync_monitor.record_sync(synchronizer.last_error, budget_notice)
             if synchronizer.last_error is None:

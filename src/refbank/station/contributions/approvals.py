@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import logging
+import math
 import statistics
 from collections import deque
 from collections.abc import Callable
@@ -16,6 +17,7 @@ from refbank.errors import InvalidInputError
 from refbank.station.calibration.part_model import PartModel, PartSummary, is_blank, summarize_part
 from refbank.station.calibration.part_shapes import find_part_patch_count
 from refbank.station.calibration.shift_window import WINDOW_PART_COUNT, ShiftWindow
+from refbank.station.contributions.budgets import MAX_UNCALIBRATED_PATCH_COUNT, record_part_size
 from refbank.station.contributions.dimensions import get_confirmed_dimension, infer_dimension
 from refbank.station.contributions.outbox import Outbox
 from refbank.station.contributions.reference_set import ReferenceSet
@@ -73,6 +75,8 @@ class Approvals:
             with self._database.update_properties() as properties:
                 rows = reshape_to_rows(array, get_confirmed_dimension(properties), name="patches")
                 infer_dimension(properties, rows.shape[1])
+                if patch_count := self._find_patch_count(array.shape, model):
+                    record_part_size(properties, patch_count)
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
             batch_id = self._reference_set.add_batch(rows, part_id)
@@ -93,6 +97,14 @@ class Approvals:
             logger.warning("batch_id=%d stays at the station until confirm_batch: %s", key, reason)
             self._on_change()
         return batch_id
+
+    def _find_patch_count(self, shape: tuple[int, ...], model: PartModel | None) -> int | None:
+        """Return that of each part in an array of `shape`, or None if it is not whole parts."""
+        if model is None:
+            count = math.prod(shape[-3:-1])
+            return count if count <= MAX_UNCALIBRATED_PATCH_COUNT else None
+        min_count = self._min_patch_count or model.min_patch_count
+        return find_part_patch_count(shape, min_count, model.max_patch_count)
 
     def _is_withdrawn(self, batch_id: int) -> bool:
         """The log has an administrator's withdrawal before a sync quarantines its batch."""
@@ -117,9 +129,7 @@ class Approvals:
         self, batch_id: int, rows: NDArray[Any], shape: tuple[int, ...], model: PartModel
     ) -> dict[int, str]:
         """Return the reason for each batch that should wait, which may be an earlier one."""
-        patch_count = find_part_patch_count(
-            shape, self._min_patch_count or model.min_patch_count, model.max_patch_count
-        )
+        patch_count = self._find_patch_count(shape, model)
         if patch_count is None:  # Fewer rows than a part's may be one uniform region.
             is_large = len(rows) >= model.min_patch_count
             is_held = is_large and is_blank(summarize_part(rows), model.smallest_spread)

@@ -2,13 +2,17 @@
 
 from __future__ import annotations
 
+import functools
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import ClusterIdentity, classify_cluster
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.scores import ScoreResult
 from refbank.station.contributions.redundant_patches import (
     NOVEL_DISTANCE,
     compute_fallback_distances,
@@ -21,22 +25,15 @@ from refbank.vectors import VectorIds, Vectors
 _COMMIT_PATCH_COUNT = 8 * REQUEST_PATCH_COUNT
 
 
-def _find_members(values: VectorIds, sorted_ids: VectorIds) -> NDArray[np.bool_]:
-    """`np.isin`, without sorting the second array again for each segment."""
-    is_member: NDArray[np.bool_] = np.searchsorted(sorted_ids, values, "right") > np.searchsorted(
-        sorted_ids, values
-    )
-    return is_member
-
-
 def invalidate_covers(
     database: Database,
     reference_set: ReferenceSet,
     bank: PartTypeClient,
     head: Manifest | None,
     cluster: ClusterIdentity | None,
+    removed_ranges: IdRanges | None,
 ) -> None:
-    """Forget the covering rows that `head` lacks, and adopt its filter threshold.
+    """Forget the covering rows that `head` lacks or `removed_ranges` has. Adopt its threshold.
 
     `cluster` was read before `head`, so the next call notices a restore during this sync.
     """
@@ -47,22 +44,25 @@ def invalidate_covers(
     is_lost = is_restored or (
         newest_version is not None and (head is None or not bank.has_version(*newest_version))
     )
-    removed_ids = np.empty(0, np.int64)
+    evicted_ids, removed_ranges = np.empty(0, np.int64), removed_ranges or IdRanges()
     if head and newest_version and not is_lost and head.version > checked_version:
-        removed_ids = np.sort(bank.list_removed_ids(checked_version, head.version))
+        evicted_ids = bank.list_removed_ids(checked_version, head.version)
+    stale_ranges = IdRanges.from_ids(evicted_ids) | removed_ranges
     with database.update_properties() as properties:
-        array_ids = reference_set.list_array_ids() if is_lost or len(removed_ids) else []
+        array_ids = reference_set.list_array_ids() if is_lost or stale_ranges else []
         for segment in reference_set.read_segments(array_ids):
-            is_stale = _find_members(segment.coverage["vector_id"], removed_ids) | is_lost
-            is_stale |= _find_members(segment.coverage["second_vector_id"], removed_ids)
-            if is_stale.any():
-                segment.coverage["distance"][is_stale] = np.inf
-                segment.coverage["vector_id"][is_stale] = -1
-                # A full bank evicts rows all the time, and nearly all their patches stay covered.
-                if is_lost or (head and head.filter_threshold == 0):
-                    reference_set.write_scores(segment, properties.filter_threshold)
-                else:
-                    reference_set.write_coverage(segment)
+            coverage = segment.coverage
+            is_stale = stale_ranges.contains_ids(coverage["vector_id"]) | is_lost
+            is_stale |= stale_ranges.contains_ids(coverage["second_vector_id"])
+            if not is_stale.any():
+                continue
+            is_removed = removed_ranges.contains_ids(coverage["vector_id"][segment.find_withheld()])
+            coverage["second_vector_id"][is_stale] = -1
+            if is_lost or is_removed.any() or (head and head.filter_threshold == 0):
+                reference_set.uncover_patches(segment, np.flatnonzero(is_stale))
+            else:  # A full bank evicts rows all the time, and most of their patches stay covered.
+                coverage["distance"][is_stale], coverage["vector_id"][is_stale] = np.inf, -1
+                reference_set.write_coverage(segment)
         properties.checked_version = head.version if head else 0
         properties.cluster = cluster
         # Rounded like the stored distances, so that comparisons agree in either precision.
@@ -74,34 +74,35 @@ def invalidate_covers(
 def uncover_reapproved_patches(
     reference_set: ReferenceSet, array_ids: list[int], removed_ids: VectorIds | None
 ) -> None:
-    """A patch is not covered by an equal row among the sorted `removed_ids`, or any if None.
+    """A patch is not covered by an equal row among `removed_ids`, or any if None.
 
     Those rows are about to leave the bank, and their earlier copies are already quarantined.
     """
     if removed_ids is not None and len(removed_ids) == 0:
         return
+    removed_ranges = None if removed_ids is None else IdRanges.from_ids(removed_ids)
     for segment in reference_set.read_segments(array_ids):
         coverage = segment.coverage[indices := segment.find_withheld()]
         is_equal = coverage["distance"] == 0
-        if removed_ids is not None:
-            is_equal &= _find_members(coverage["vector_id"], removed_ids)
+        if removed_ranges is not None:
+            is_equal &= removed_ranges.contains_ids(coverage["vector_id"])
         if is_equal.any():
             reference_set.uncover_patches(segment, indices[is_equal])
 
 
 def _find_nearest_rows(
-    bank: PartTypeClient, patches: Vectors, threshold: float
+    score_patches: Callable[..., ScoreResult], patches: Vectors, threshold: float
 ) -> dict[str, NDArray[Any]]:
     """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
-    first = bank.score_background_patches(patches)
+    first = score_patches(patches)
     fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
     is_near = first.distances < NOVEL_DISTANCE * threshold
     if is_near.any():
-        second = bank.score_background_patches(
-            patches[is_near], first.version, first.vector_ids[is_near]
+        second = score_patches(
+            patches[is_near], version=first.version, excluded_ids=first.vector_ids[is_near]
         )
         excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
-        third = bank.score_background_patches(patches[is_near], first.version, excluded_ids)
+        third = score_patches(patches[is_near], version=first.version, excluded_ids=excluded_ids)
         second_ids[is_near] = second.vector_ids
         fallback_distances[is_near] = compute_fallback_distances(
             second.distances, third.distances, threshold
@@ -121,11 +122,17 @@ def _score_group(
     bank: PartTypeClient,
     head: Manifest,
     group: list[tuple[Segment, NDArray[np.intp], Vectors]],
+    has_removed_rows: bool,
 ) -> None:
+    score_patches = functools.partial(
+        bank.score_patches, priority="background", without_removed_rows=has_removed_rows
+    )
     patches = np.concatenate([vectors for _, _, vectors in group])
     starts = range(0, len(patches), REQUEST_PATCH_COUNT)
     results = [
-        _find_nearest_rows(bank, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold)
+        _find_nearest_rows(
+            score_patches, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold
+        )
         for i in starts
     ]
     fields = {name: np.concatenate([result[name] for result in results]) for name in results[0]}
@@ -147,6 +154,7 @@ def score_uncovered(
     bank: PartTypeClient,
     head: Manifest,
     array_ids: list[int],
+    has_removed_rows: bool,
 ) -> None:
     """Score the patches with no known row within the threshold, on `head` or a later version.
 
@@ -168,7 +176,7 @@ def score_uncovered(
             group.append((segment, row_indices, vectors))
             patch_count += len(vectors)
         if patch_count >= _COMMIT_PATCH_COUNT:
-            _score_group(database, reference_set, bank, head, group)
+            _score_group(database, reference_set, bank, head, group, has_removed_rows)
             group, patch_count = [], 0
     if group:
-        _score_group(database, reference_set, bank, head, group)
+        _score_group(database, reference_set, bank, head, group, has_removed_rows)

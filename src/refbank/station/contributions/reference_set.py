@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.origins import Approval
+from refbank.station.contributions.budgets import Budgets
 from refbank.station.database import Database
 from refbank.vectors import Vectors, convert_to_rows
 
@@ -73,8 +74,8 @@ class Segment:
 class ReferenceSet:
     """Thread-safe. A new batch may evict a segment that a running sync has listed."""
 
-    def __init__(self, database: Database, disk_budget_bytes: int) -> None:
-        self._database, self._disk_budget_bytes = database, disk_budget_bytes
+    def __init__(self, database: Database, budgets: Budgets) -> None:
+        self._database, self._budgets = database, budgets
         self.last_batch_id_at_open = self.read_last_batch_id()
         if not database.read_properties().has_listed_incomplete_batches:
             self._list_earlier_quarantines()
@@ -126,14 +127,14 @@ class ReferenceSet:
         # 1% pays for the page headers.
         byte_count = int(1.01 * len(rows) * (row_bytes + _COVERAGE_DTYPE.itemsize))
         byte_count += len(starts) * _SEGMENT_OVERHEAD_BYTES
-        if byte_count > self._disk_budget_bytes:
+        if byte_count > (budget_bytes := self._budgets.compute_disk_budget_bytes()):
             raise InvalidInputError(
-                f"patches needs {byte_count} bytes; disk_budget_bytes={self._disk_budget_bytes}"
+                f"patches needs {byte_count} bytes; disk_budget_bytes={budget_bytes}"
             )
         with self._database.open_transaction():
             if not self.evict_segments(byte_count):
                 raise OverloadedError(
-                    f"disk_budget_bytes={self._disk_budget_bytes} is used up by patches that are "
+                    f"disk_budget_bytes={budget_bytes} is used up by patches that are "
                     "not yet summarized or sent; confirm or withdraw any unconfirmed batches, call "
                     "sync_contributions, then retry"
                 )
@@ -198,7 +199,8 @@ class ReferenceSet:
         records stay, since uploads and withdrawals name them. Until a withdrawal's first copy
         search, its batch stays too, and so do later ones, whose cover may be a copy.
         """
-        database, limit_bytes = self._database, self._disk_budget_bytes - byte_count
+        database = self._database
+        limit_bytes = self._budgets.compute_disk_budget_bytes() - byte_count
         if database.count_used_bytes() <= limit_bytes:
             return True
         with database.update_properties() as properties:

@@ -19,12 +19,14 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import PartType
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.contributions.budgets import Budgets
 from refbank.station.contributions.delivery import Delivery
 from refbank.station.contributions.dimensions import adopt_dimension, get_confirmed_dimension
 from refbank.station.contributions.ledger_reader import LedgerReader
@@ -40,7 +42,7 @@ from refbank.station.contributions.redundant_patches import (
 )
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
-from refbank.station.database import Database, Properties
+from refbank.station.database import Database
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.part_type_client import PartTypeClient
 from refbank.vectors import Vectors
@@ -52,12 +54,11 @@ _MIN_BUDGET_SHARE = 1 / 16
 logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True)
 class SyncLimits:
+    budgets: Budgets
     thread_count: int
-    upload_vectors_per_hour: int
     retention_seconds: float
-    max_retained_bytes: int
 
 
 class Synchronizer:
@@ -69,12 +70,14 @@ class Synchronizer:
         reference_set: ReferenceSet,
         binding: ClusterBinding,
         heads: HeadTracker,
+        get_removed_ids: Callable[[int], IdRanges | None],
         limits: SyncLimits,
         clock: Callable[[], float],
     ) -> None:
+        """`get_removed_ids` returns the removed rows, unless a version is known to hold none."""
         self._database, self._reference_set, self._binding = database, reference_set, binding
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
-        self._heads = heads
+        self._heads, self._get_removed_ids = heads, get_removed_ids
         self._ledger = LedgerReader()
         self._new_receipts: list[Receipt] = []  # that no sync has returned yet
         self.last_error: RefbankError | None = None
@@ -106,10 +109,9 @@ class Synchronizer:
         started_at, self.last_error = self._clock(), None
         delivery = self._create_delivery(bank, started_at)
         array_ids = reference_set.list_array_ids()
-        with database.update_properties() as properties:
-            self._refill_budget(properties, started_at)
-        available_count = int(limits.upload_vectors_per_hour - properties.spent_vector_count)
-        has_budget = available_count >= _MIN_BUDGET_SHARE * limits.upload_vectors_per_hour
+        hourly_count = limits.budgets.compute_upload_vectors_per_hour()
+        available_count = self._refill_budget(hourly_count, started_at)
+        has_budget = available_count >= _MIN_BUDGET_SHARE * hourly_count
         with self._record_errors():
             self._binding.check_cluster(bank.timeout_seconds)
             self._heads.check_history(bank.timeout_seconds)
@@ -118,13 +120,14 @@ class Synchronizer:
             delivery.reconcile_ledger(self._ledger, head)
             delivery.send_entries()
             self._outbox.expire_vectors(
-                started_at - limits.retention_seconds, limits.max_retained_bytes
+                started_at - limits.retention_seconds, limits.budgets.compute_max_retained_bytes()
             )
-            invalidate_covers(database, reference_set, bank, head, cluster)
+            removed_ranges = self._get_removed_ids(database.read_properties().checked_version)
+            invalidate_covers(database, reference_set, bank, head, cluster, removed_ranges)
             if head is not None and head.row_count > 0 and has_budget:
                 due_ids = self._exclude_held(array_ids)
                 with suppress(NotFoundError):  # A retraction has emptied the bank since `head`.
-                    score_uncovered(database, reference_set, bank, head, due_ids)
+                    self._score_uncovered(bank, head, due_ids)
                 removed_ids = delivery.ledger.list_pending_removals(head.version)
                 uncover_reapproved_patches(reference_set, array_ids, removed_ids)
         # An overloaded cluster would only get more work from an unfiltered summary.
@@ -193,7 +196,13 @@ class Synchronizer:
         is_current = manifest.version >= max(properties.checked_version, floor_version)
         if is_own and is_current and properties.filter_threshold > 0 and manifest.row_count > 0:
             with suppress(UnavailableError, NotFoundError):
-                score_uncovered(self._database, self._reference_set, bank, manifest, array_ids)
+                self._score_uncovered(bank, manifest, array_ids)
+
+    def _score_uncovered(self, bank: PartTypeClient, head: Manifest, array_ids: list[int]) -> None:
+        has_removed_rows = self._get_removed_ids(head.version) is not None
+        score_uncovered(
+            self._database, self._reference_set, bank, head, array_ids, has_removed_rows
+        )
 
     def _exclude_held(self, array_ids: list[int]) -> list[int]:
         """Omit unconfirmed batches, and those of a held upload, whose rest would be held too."""
@@ -202,12 +211,14 @@ class Synchronizer:
         batch_ids.update(self._reference_set.list_unconfirmed_batches())
         return sorted(set(array_ids).difference(self._reference_set.list_array_ids(batch_ids)))
 
-    def _refill_budget(self, properties: Properties, now: float) -> None:
-        rate = self._limits.upload_vectors_per_hour
-        refill_count = max(now - properties.spent_at, 0.0) * rate / 3600
-        spent_count = min(properties.spent_vector_count, rate)
-        properties.spent_vector_count = max(spent_count - refill_count, 0.0)
-        properties.spent_at = now
+    def _refill_budget(self, hourly_count: int, now: float) -> int:
+        """Return the number of vectors that this sync may select."""
+        with self._database.update_properties() as properties:
+            refill_count = max(now - properties.spent_at, 0.0) * hourly_count / 3600
+            spent_count = min(properties.spent_vector_count, hourly_count)
+            properties.spent_vector_count = max(spent_count - refill_count, 0.0)
+            properties.spent_at = now
+        return int(hourly_count - properties.spent_vector_count)
 
     def _read_kept_points(self, checked_version: int) -> Iterator[Vectors]:
         """Yield the station's own points that cover patches, in groups of about POOL_BYTES.

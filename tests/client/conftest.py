@@ -9,7 +9,7 @@ from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Extension
 from refbank.protocol.frames import EXTENSION_SEPARATOR, Frame
 from refbank.protocol.handshakes import Handshakes
-from refbank.protocol.messages import Replica
+from refbank.protocol.messages import Replica, Route
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply, ShardRequest
 from refbank.protocol.transport import NodeUnreachableError
@@ -67,7 +67,7 @@ class SimulatedCluster:
         ]
         shard_count = len({shard for replica in replicas for shard in replica.shards})
         part_type = SimpleNamespace(name="door", shard_count=shard_count)
-        return SimpleNamespace(part_type=part_type, replicas=replicas, version=0)
+        return Route(part_type=part_type, replicas=replicas, version=0, digest="")
 
     def request_refresh(self):
         """The route is current."""

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from refbank.errors import UnavailableError
-from refbank.protocol.messages import Replica
+from refbank.protocol.messages import Replica, Route
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.scores import ScoreQuery, ScoreResult, ShardReply
 from refbank.protocol.transport import Transport
@@ -31,16 +31,18 @@ class Bank:
 
     def get_route(self):
         part_type = SimpleNamespace(name="p", shard_count=2)
-        return SimpleNamespace(part_type=part_type, replicas=self.replicas, version=1, digest="1")
+        return Route(part_type=part_type, replicas=self.replicas, version=1, digest="1")
 
     def request_refresh(self):
         """The route is current."""
 
-    async def read_version_file(self, version, name):
+    async def read_version_file(self, version, name, layout_digest):
         return version
 
     def _create_manifest(self, version):
-        return SimpleNamespace(version=version, digest=str(version), router=f"router {version}")
+        return SimpleNamespace(
+            version=version, digest=str(version), router=f"router {version}", layout_digest=None
+        )
 
     def _create_router(self, version):
         bounds = np.array([[0.0, self.lower_bounds[version]]])

@@ -22,7 +22,7 @@ def test_corruption_found_during_a_complete_repair_causes_another(tmp_path):
     part_types = {"a": SimpleNamespace(settings=PartTypeSettings(), group="main", part_type_id="a")}
     coordinator = SimpleNamespace(
         catalog=SimpleNamespace(
-            heads={}, position=(0, 0), part_types=part_types, list_group=lambda _: []
+            channels={}, heads={}, position=(0, 0), part_types=part_types, list_group=lambda _: []
         ),
         peers=None,
         store=SimpleNamespace(transact=read_store),

@@ -18,9 +18,11 @@ from refbank.storage.blobs import BlobStore
 
 
 def test_version_is_searched_only_with_all_requested_shards():
-    loaded = LoadedVersion(None, {shard: SimpleNamespace(index=shard) for shard in (0, 2)})
+    manifest = SimpleNamespace(shards=range(3), layout_digest=None)
+    loaded = LoadedVersion(manifest, {shard: SimpleNamespace(index=shard) for shard in (0, 2)})
     assert loaded.get_indexes([0, 2]) == [0, 2]
     assert loaded.get_indexes([0, 1, 2]) is None
+    assert loaded.get_indexes([0, 2], "another layout, whose shards have other rows") is None
 
 
 async def test_current_version_never_decreases(nodes):

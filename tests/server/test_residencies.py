@@ -31,7 +31,8 @@ async def load_replica(directory):
         store=Mock(directory=directory, blobs=blobs), fetcher=Mock(fetch_blobs=fetch_blobs)
     )
     replica = BankReplica(archive, Mock(), 1)
-    replica.switch_version(await replica.load_layouts(Mock(version=1, digest="1"), {0: layout}))
+    manifest = Mock(version=1, digest="1", shards=(layout,))
+    replica.switch_version(await replica.load_layouts(manifest, {0: layout}))
     return replica
 
 

@@ -13,7 +13,7 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Member, PartType
 from refbank.replication.residency import RANKS
 from refbank.replication.subscriber import LoadedVersion
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import Catalog, Head
 from refbank.server.cluster.peers import NodeState
 from refbank.server.scoring.disk_budget import DiskUsage, compute_shard_limits
 from refbank.server.scoring.host import ShardHost
@@ -25,7 +25,9 @@ from refbank.system.files import write_checked_file
 MEMBERS = [Member(node_id=f"n{index}", url=f"http://n{index}") for index in range(8)]
 NAMES = [f"p{index}" for index in range(12)]
 SHARD = SimpleNamespace(
-    index=SimpleNamespace(residency="rows"), byte_counts=dict.fromkeys(RANKS, 0)
+    layout=SimpleNamespace(base=""),
+    index=SimpleNamespace(residency="rows"),
+    byte_counts=dict.fromkeys(RANKS, 0),
 )
 
 
@@ -34,7 +36,7 @@ class InstantReplica(BankReplica):
         return False
 
     async def follow_head(self, head, shards):
-        self.current = LoadedVersion(head, dict.fromkeys(shards, SHARD))
+        self.current = self.stable = LoadedVersion(head, dict.fromkeys(shards, SHARD))
 
 
 class SimulatedCluster:
@@ -50,7 +52,14 @@ class SimulatedCluster:
                 shard_count=1,
                 group="storage",
             )
-            catalog.heads[name] = SimpleNamespace(version=1, digest="", row_count=1024)
+            catalog.heads[name] = Head(
+                version=1,
+                digest="",
+                next_version=2,
+                row_count=1024,
+                coverage_radius=0,
+                published_at=0,
+            )
         self._memory_bytes = int(
             4.01 * Demand(part_type, 1024, 0).shard_bytes / MAX_DISK_OVERCOMMIT
         )
@@ -62,6 +71,7 @@ class SimulatedCluster:
                 catalog, peers, Placement(catalog, peers), archives, 1, directory
             )
             archive = Mock(store=Mock(directory=directory, blobs=Mock(directory=directory)))
+            archive.coordinator.catalog = catalog
             host.replicas = {name: InstantReplica(archive, peers, 1) for name in NAMES}
 
     def get_state(self, member):

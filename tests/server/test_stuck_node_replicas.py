@@ -7,6 +7,7 @@ import pytest
 
 from refbank.protocol.scores import ScoreQuery
 from refbank.scoring.remote.fan_out import FanOut
+from refbank.server.cluster.peers import LoadedShards
 from refbank.server.scoring import placement
 from refbank.server.scoring.service import ScoringService
 
@@ -19,7 +20,7 @@ def view(monkeypatch):
         url: SimpleNamespace(
             can_score=True,
             can_load=True,
-            loaded={"door": SimpleNamespace(version=version, shards=(0,))},
+            loaded={"door": LoadedShards(version, (0,))},
         )
         for url, version in (("center", 2), ("plant", 1))
     }
@@ -30,6 +31,8 @@ def view(monkeypatch):
         node_ids_by_url={url: url for url in members},
         heads={"door": SimpleNamespace(version=2, digest="", retracted_version=2)},
         part_types={"door": SimpleNamespace(name="door", shard_count=1)},
+        feature_level=0,
+        get_separate_stable=lambda name: None,
     )
     peers = Mock(get_state=lambda member: states[member.url])
     view = SimpleNamespace(now=0.0, states=states, peers=peers, catalog=catalog)

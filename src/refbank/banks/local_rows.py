@@ -42,7 +42,7 @@ def list_stored_manifests(blobs: BlobStore) -> list[Manifest]:
         with contextlib.suppress(FileNotFoundError, InvalidInputError), suppress_media_errors():
             if prefix.startswith(_MANIFEST_PREFIX) and path.stat().st_size < _MAX_MANIFEST_BYTES:
                 manifests.append(manifest := decode_manifest(path.read_bytes()))
-                if manifest.digest != path.name:
+                if manifest.blob_digest != path.name:
                     manifests.pop()
     return sorted(manifests, key=lambda manifest: -manifest.version)
 

@@ -9,6 +9,7 @@ from collections.abc import Iterable, Mapping
 
 from refbank.concurrency import cancel_tasks
 from refbank.errors import AuthenticationError, RefbankError, UnavailableError
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.credentials import may_hold_replica, read_claims, read_public_key
 from refbank.protocol.failover import select_error
@@ -46,6 +47,7 @@ async def _request_head(
     part_type: str,
     query: Mapping[str, str | None],
     timeout_seconds: float,
+    channel: ChannelName,
 ) -> _Answer:
     transport, token = connection.transport, connection.token
     public_key = read_public_key(token)
@@ -55,7 +57,8 @@ async def _request_head(
         route = await transport.request_json(
             url, "GET", path, Route, timeout_seconds=timeout_seconds
         )
-        return (route.version, route.digest), []
+        pointer = route.get_pointer(channel)
+        return (pointer.version, pointer.digest), []
     path = format_path(part_type, "replica", "head")
     response = await transport.request_json(
         url, "GET", path, HeadResponse, query=query, timeout_seconds=timeout_seconds
@@ -63,7 +66,8 @@ async def _request_head(
     head, cluster = verify_head(public_key, part_type, response.signed), connection.cluster.identity
     if cluster is None or not cluster.includes_state(get_cluster_id(head.cluster)):
         raise InvalidHeadError(f"{url} sent the signed head of another cluster")
-    return (head.version, head.digest), [source.url for source in response.sources]
+    pointer = head.get_pointer(channel)
+    return (pointer.version, pointer.digest), [source.url for source in response.sources]
 
 
 async def poll_heads(
@@ -72,8 +76,9 @@ async def poll_heads(
     part_type_id: str | None,
     site: str | None,
     timeout_seconds: float,
+    channel: ChannelName = "latest",
 ) -> dict[str, tuple[int, str]]:
-    """Return by URL the (version, digest) of the endpoints, and of the nodes that those name.
+    """Return by URL the (version, digest) of `channel` at the endpoints and the nodes they name.
 
     It waits for every node until the timeout, since the first to answer may be stale. Raises
     UnavailableError if none answers with a head, unless one reports the token's revocation.
@@ -87,7 +92,9 @@ async def poll_heads(
     def start_requests(urls: Iterable[str]) -> set[asyncio.Task[_Answer]]:
         seconds = max(deadline - time.monotonic(), 0.0)
         started = {
-            url: asyncio.create_task(_request_head(connection, url, part_type, query, seconds))
+            url: asyncio.create_task(
+                _request_head(connection, url, part_type, query, seconds, channel)
+            )
             for url in set(urls) - tasks.keys()
         }
         tasks.update(started)

@@ -66,6 +66,12 @@ class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     block: GateBlock | None = None
     # The highest version that a station has seen as `stable`, if a restore or recovery lost that.
     presented_version: int = 0
+    gate_revision: int = 0  # rises with each change to the registered defects
+    policy_revision: int = 0  # rises with each change to `policy`
+
+    def list_pointers(self) -> list[VersionPointer]:
+        """Return the versions whose blobs the nodes retain."""
+        return [pointer for pointer in (self.stable, self.candidate) if pointer and pointer.version]
 
 
 class Channel(msgspec.Struct, frozen=True, kw_only=True):
@@ -77,23 +83,76 @@ class Channel(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     head_version: int
     policy: PromotionPolicy  # of `stable`
+    policy_revision: int = 0
     promoted_at: float | None = None
     promoted_by: str | None = None  # None for an automatic promotion
     reason: str | None = None
     block: GateBlock | None = None
-    layout_digest: str | None = None  # as in VersionPointer
-    is_backed_up: bool | None = None  # after a change; None if the cluster has no backup follower
+    is_backed_up: bool | None = None  # in the reply to a change, once the cluster has had a backup
 
 
 class PolicyRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     policy: PromotionPolicy
     reason: _Reason | None = None
+    policy_revision: int | None = None  # With it, a late request undoes no later change.
 
 
 class PromotionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     version: _Version
     reason: _Reason
-    override_gate: bool = False
+    # None: only under `auto`, where nothing but the gate keeps `stable` behind.
+    override_gate: bool | None = None
+
+
+class RevertedStation(msgspec.Struct, frozen=True, kw_only=True):
+    """What a revert would retract of one station's uploads."""
+
+    station_id: str
+    contribution_count: int
+    row_count: int
+    first_acknowledged_at: float
+    last_acknowledged_at: float
+
+
+class RevertScope(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The contributions that a revert covers. Those acknowledged after its preview stay."""
+
+    to_version: _Version
+    station_ids: tuple[str, ...] | None = None  # None: all
+    head_version: _Version  # at the preview
+    unpublished_ids: tuple[str, ...] = ()  # likewise
+
+
+class RevertPreview(msgspec.Struct, frozen=True, kw_only=True):
+    scope: RevertScope
+    stations: tuple[RevertedStation, ...]  # without the contributions that are already retracted
+
+
+class RevertRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    scope: RevertScope  # from a preview
+    reason: _Reason
+
+
+class RevertResult(msgspec.Struct, frozen=True, kw_only=True):
+    version: int  # the first without the contributions
+    stable: Channel  # at least that version
+    is_backed_up: bool | None = None
+
+
+def describe_defects(block: GateBlock) -> str:
+    """Return a clause that names the defects, and the contributions that cover them."""
+
+    def describe_defect(defect: BlockingDefect) -> str:
+        owner = f"station {defect.station_id}" if defect.station_id else "the evaluation set"
+        text = f"{defect.defect_id} of {owner}"
+        if defect.contribution_ids:
+            text += f" (covered by {', '.join(defect.contribution_ids)}"
+            text += f" from {', '.join(defect.contributing_station_ids)})"
+        return text
+
+    omitted_count = block.defect_count - len(block.defects)
+    texts = [*map(describe_defect, block.defects), *[f"{omitted_count} more"] * bool(omitted_count)]
+    return f"these registered defects would pass: {'; '.join(texts)}"
 
 
 def validate_channel(channel: object) -> ChannelName:

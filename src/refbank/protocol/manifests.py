@@ -65,7 +65,16 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     skipped_vector_id_count: int = 0  # by restores and recoveries, as lost versions may have them
 
-    digest: str = ""  # of the encoded manifest, which omits this field
+    # Set only in a copy that names rebuilt shards for a version whose own had been collected.
+    original_digest: str | None = None
+
+    # The encoded manifest omits these two.
+    digest: str = ""  # of the version: of its encoded, original manifest
+    layout_digest: str | None = None  # of the encoded copy, if this is one
+
+    @property
+    def blob_digest(self) -> str:
+        return self.layout_digest or self.digest
 
     @property
     def next_vector_id(self) -> int:
@@ -76,20 +85,23 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return [self.router, *segments, *self.checkpoint]
 
     def list_blobs(self) -> list[str]:
-        return [self.digest, self.ledger, self.row_changes, *self.list_recomputable_blobs()]
+        return [self.blob_digest, self.ledger, self.row_changes, *self.list_recomputable_blobs()]
 
 
 def list_replica_blobs(manifest: Manifest) -> list[str]:
     """Return all that a replica needs. No ledger chunk, checkpoint or contribution is among it."""
     segments = [digest for shard in manifest.shards for digest in shard.list_blobs()]
-    return [manifest.digest, manifest.router, *segments]
+    return [manifest.blob_digest, manifest.router, *segments]
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
-    return msgspec.json.encode(msgspec.structs.replace(manifest, digest=""))
+    return msgspec.json.encode(msgspec.structs.replace(manifest, digest="", layout_digest=None))
 
 
 def decode_manifest(encoded: bytes) -> Manifest:
     """Return the manifest in `encoded`, with its `digest` computed from those bytes."""
     manifest = decode_record(encoded, Manifest, MANIFEST_FORMAT_VERSION, "the manifest")
-    return msgspec.structs.replace(manifest, digest=blake3(encoded).hexdigest())
+    digest, original_digest = blake3(encoded).hexdigest(), manifest.original_digest
+    return msgspec.structs.replace(
+        manifest, digest=original_digest or digest, layout_digest=original_digest and digest
+    )

@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from refbank.protocol.channels import VersionPointer
+from refbank.protocol.channels import ChannelName, VersionPointer, select_pointer
 from refbank.protocol.limits import (
     MAX_CAPACITY,
     MAX_CREDENTIAL_PART_TYPE_COUNT,
@@ -125,6 +125,12 @@ class Replica(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     shards: tuple[int, ...]
     stable_version: int | None = None  # that it has loaded for `stable`, if not `version`
 
+    def get_version(self, channel: ChannelName) -> int:
+        """Return 0 if it has not loaded `channel`."""
+        if channel == "stable" and self.stable_version is not None:
+            return self.stable_version
+        return self.version
+
 
 class Route(msgspec.Struct, frozen=True, kw_only=True):
     """Where the shards of a part type are loaded. A hint: every replica confirms the digest."""
@@ -137,6 +143,9 @@ class Route(msgspec.Struct, frozen=True, kw_only=True):
     age_seconds: float | None = 0.0  # since a quorum last confirmed the version; None if none has
     stable: VersionPointer | None = None  # None while that channel is the head
     has_channels: bool = False  # No node runs release 0.5.0, which refuses a request's `channel`.
+
+    def get_pointer(self, channel: ChannelName) -> VersionPointer:
+        return select_pointer(VersionPointer(self.version, self.digest), self.stable, channel)
 
 
 class RetractionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.confirmations import HeadConfirmation
 from refbank.protocol.heads import SignedHead
 from refbank.protocol.limits import MAX_SEQUENCE
@@ -21,6 +22,7 @@ class HeadQuery(msgspec.Struct, frozen=True, kw_only=True):
     site: Text | None = None  # the subscriber's
     part_type_id: str | None = None
     nonce: Annotated[str, Meta(max_length=64)] | None = None  # asks for a confirmation
+    channel: ChannelName = "latest"  # to which `known_version` and the response refer
 
 
 class Source(msgspec.Struct, frozen=True):
@@ -31,7 +33,7 @@ class Source(msgspec.Struct, frozen=True):
 
 
 class HeadResponse(msgspec.Struct, frozen=True, kw_only=True):
-    """The newest committed version that the answering node knows."""
+    """The newest version of the query's channel that the answering node knows."""
 
     part_type: PartType
     version: int  # 0 before the first version

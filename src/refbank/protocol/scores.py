@@ -12,6 +12,7 @@ from msgspec import Meta
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.vectors import VectorIds, convert_to_array
@@ -47,6 +48,9 @@ class ScoreQuery(
     version: Version | None = None  # exactly this version
     min_version: Version | None = None  # the floor; ignored with `version`
     digest: str | None = None  # of a committed version; lets a replica that staged it use it
+    # Without `version`: this channel's version, or the one with `digest` if that is newer.
+    channel: ChannelName = "latest"
+    layout_digest: str | None = None  # as in VersionPointer; it decides which rows a shard has
     top_count: Annotated[int, Meta(ge=1)] | None = None
     threshold: Annotated[float, Meta(ge=0, le=1e30)] | None = None
     extractor_id: str | None = None

@@ -38,8 +38,19 @@ class LoadedVersion:
     is_committed: bool = False
     used_at: float = field(default_factory=time.monotonic)
 
-    def get_indexes(self, shards: Sequence[int]) -> list[ExactIndex] | None:
+    def get_candidate(self) -> Candidate:
+        manifest = self.manifest
+        return Candidate(
+            manifest.version, manifest.digest, self.is_committed, manifest.layout_digest
+        )
+
+    def get_indexes(
+        self, shards: Sequence[int], layout_digest: str | None = None
+    ) -> list[ExactIndex] | None:
+        """Two layouts of one version differ in each shard's rows, and agree only on all shards."""
         loaded = self.shards  # Read once: a new router replaces all shards together.
+        if len(shards) < len(self.manifest.shards) and layout_digest != self.manifest.layout_digest:
+            return None
         if all(shard in loaded for shard in shards):
             return [loaded[shard].index for shard in shards]
         if self.rebuilt_index is not None and len(shards) == len(self.manifest.shards):
@@ -75,7 +86,8 @@ class Subscriber:
         self.selection_count = 0  # Concurrent increments may be lost.
         self.code_searches = SlowSearchDetector()  # of live parts, with only codes in memory
         self.current: LoadedVersion | None = None
-        self._versions: dict[str, LoadedVersion] = {}  # by digest; drafts too
+        self.stable: LoadedVersion | None = None  # only on a node; often the same as `current`
+        self._versions: dict[str, LoadedVersion] = {}  # by `Manifest.blob_digest`; drafts too
         self._load_lock, self._residency_lock = asyncio.Lock(), asyncio.Lock()
         self._served_path = directory / "served-version"
         self._saved_digest = ""
@@ -87,11 +99,12 @@ class Subscriber:
         self, query: ScoreQuery, shards: Sequence[int]
     ) -> tuple[Manifest, list[ExactIndex]] | None:
         """Return the version that answers `query`, and its indexes of `shards`."""
-        current = self.current  # Read first: a version is listed before it becomes current.
+        # Read first: a version is listed before it becomes current.
+        current = self.stable if query.channel == "stable" else self.current
         candidates = {
-            Candidate(loaded.manifest.version, digest, loaded.is_committed): (loaded, indexes)
-            for digest, loaded in self._versions.copy().items()
-            if (indexes := loaded.get_indexes(shards)) is not None
+            loaded.get_candidate(): (loaded, indexes)
+            for loaded in self._versions.copy().values()
+            if (indexes := loaded.get_indexes(shards, query.layout_digest)) is not None
         }
         current_version = current.manifest.version if current else None
         if (selected := select_version(candidates, query, current_version)) is None:
@@ -129,14 +142,14 @@ class Subscriber:
     ) -> LoadedVersion:
         """Add the shards that the version lacks. It answers only once they are prepared."""
         async with self._load_lock:
-            loaded = self._versions.get(manifest.digest) or LoadedVersion(manifest)
+            loaded = self._versions.get(manifest.blob_digest) or LoadedVersion(manifest)
             trigger_failpoint("shard-before-load")
             missing = {s: layout for s, layout in layouts.items() if s not in loaded.shards}
             opened = await self._open_shards(missing, thread_count, spares)
             await self._replace_shards(loaded, opened, thread_count)
             trigger_failpoint("shard-after-load")
             loaded.used_at = time.monotonic()
-            self._versions[manifest.digest] = loaded
+            self._versions[manifest.blob_digest] = loaded
         return loaded
 
     async def _open_shards(
@@ -188,28 +201,36 @@ class Subscriber:
         released = before - loaded.shards.keys()
         loaded.shards = {shard: shards[shard] for shard in shards.keys() - released}
 
+    def list_served_shards(self) -> list[tuple[int, OpenShard]]:
+        """Return the numbered shards of `stable`, and then those of the current version."""
+        stable, current = self.stable, self.current
+        versions = [current] if stable is current else [stable, current]
+        return [item for loaded in versions if loaded for item in loaded.shards.items()]
+
+    def list_unshared_shards(self) -> list[OpenShard]:
+        """Return the served shards, without those whose memory a later one shares."""
+        return list({(n, s.layout.base): s for n, s in self.list_served_shards()}.values())
+
     def get_residency(self) -> Residency | None:
-        """Return the lowest one among the current version's shards."""
-        shards = current.shards.values() if (current := self.current) else ()
-        return min((s.index.residency for s in shards), key=RANKS.__getitem__, default=None)
+        """Return the lowest one among the served shards."""
+        residencies = (shard.index.residency for _, shard in self.list_served_shards())
+        return min(residencies, key=RANKS.__getitem__, default=None)
 
     def count_bytes(self) -> int:
-        """Return the current version's memory, most of which the other versions share."""
-        shards = current.shards.values() if (current := self.current) else ()
-        return sum(shard.byte_counts[shard.index.residency] for shard in shards)
+        """Return the served shards' memory, most of which the other versions share."""
+        return sum(s.byte_counts[s.index.residency] for s in self.list_unshared_shards())
 
     async def change_residency(self, residency: Residency) -> bool:
-        """Give one shard of the current version `residency`. Return whether one has changed.
+        """Give one served shard `residency`. Return whether one has changed.
 
         No version waits while the rows are read: the result is then extended to the newest ones.
         """
         async with self._residency_lock:
-            shards = self.current.shards if self.current else {}
-            shard = next((s for s in shards if shards[s].index.residency != residency), None)
-            if shard is None:
+            due = [(n, s) for n, s in self.list_served_shards() if s.index.residency != residency]
+            if not due:
                 return False
-            old = shards[shard]
-            del shards
+            shard, old = due[0]
+            del due
             await self._drop_superseded_rows()
             changed = await run_at_low_priority(functools.partial(old.change_residency, residency))
             del old
@@ -226,6 +247,8 @@ class Subscriber:
         return True
 
     def _is_superseded(self, loaded: LoadedVersion) -> bool:
+        if loaded is self.stable:
+            return False
         return self.current is None or loaded.manifest.version < self.current.manifest.version
 
     async def _drop_superseded_rows(self) -> None:
@@ -246,6 +269,7 @@ class Subscriber:
                 key: loaded
                 for key, loaded in self._versions.items()
                 if loaded.manifest.version >= current_version
+                or loaded is self.stable
                 or digest not in loaded.list_row_files()
             }
             await run_at_low_priority(functools.partial(self._check_row_file, digest))
@@ -280,7 +304,7 @@ class Subscriber:
         return self._saved_digest or None
 
     def unload_all_versions(self) -> None:
-        self.current, self._versions = None, {}
+        self.current, self.stable, self._versions = None, None, {}
 
     async def discard_versions(self) -> None:
         """Serve nothing, also after a restart."""
@@ -293,8 +317,9 @@ class Subscriber:
         unused_seconds: float,
         max_count: int,
         pinned_versions: Collection[int] = (),
+        kept_digests: Collection[str] = (),
     ) -> None:
-        """Keep the current and pinned versions, and `max_count` others that were used recently.
+        """Keep the served, pinned and named versions, and `max_count` recently used others.
 
         A running query keeps its own references, so this never affects one.
         """
@@ -302,9 +327,10 @@ class Subscriber:
         current_version = self.current.manifest.version if self.current else 0
         for digest, loaded in sorted(self._versions.items(), key=lambda item: -item[1].used_at):
             version = loaded.manifest.version
-            if loaded is self.current or (
-                self.current and loaded.is_committed and version in pinned_versions
-            ):
+            is_pinned = digest in kept_digests or (
+                loaded.is_committed and version in pinned_versions
+            )
+            if loaded is self.current or loaded is self.stable or (self.current and is_pinned):
                 continue
             is_superseded = not loaded.is_committed and version <= current_version
             is_unused = now - loaded.used_at > unused_seconds or not (

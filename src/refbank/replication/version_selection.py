@@ -14,6 +14,7 @@ class Candidate(NamedTuple):
     version: int
     digest: str
     is_committed: bool  # as far as this node knows; otherwise it is a staged draft
+    layout_digest: str | None = None
 
 
 def _may_answer(candidate: Candidate, query: ScoreQuery, current_version: int | None) -> bool:
@@ -26,6 +27,8 @@ def _may_answer(candidate: Candidate, query: ScoreQuery, current_version: int | 
         return candidate.version == query.version
     if candidate.version < (query.min_version or 0):
         return False
+    if query.channel == "stable" and not is_named:  # A later version may never be promoted.
+        return candidate.version == current_version
     # Pinned and rebuilt old versions are loaded too, but answer only when asked for.
     return is_named if current_version is None else candidate.version >= current_version
 
@@ -33,6 +36,9 @@ def _may_answer(candidate: Candidate, query: ScoreQuery, current_version: int | 
 def select_version(
     candidates: Iterable[Candidate], query: ScoreQuery, current_version: int | None
 ) -> Candidate | None:
-    """Return the newest candidate that may answer. `current_version` is the node's loaded head."""
+    """Return the newest candidate that may answer.
+
+    `current_version` is the one that the node has loaded for the query's channel.
+    """
     eligible = (c for c in candidates if _may_answer(c, query, current_version))
     return max(eligible, key=lambda candidate: candidate.version, default=None)

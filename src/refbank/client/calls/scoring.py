@@ -1,4 +1,4 @@
-"""The calls that score patches and keep the version floor."""
+"""The calls that score patches and keep the version floors."""
 
 from __future__ import annotations
 
@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike
 from refbank.client.calls.base import BaseCalls, create_message
 from refbank.client.head_survey import check_outage, confirm_revocation, poll_heads
 from refbank.protocol.call_options import Priority, select_priority
+from refbank.protocol.channels import ChannelName, validate_channel
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.limits import (
     validate_name,
@@ -43,6 +44,7 @@ class ScoringCalls(BaseCalls):
         patches: ArrayLike,
         *,
         version: int | None = None,
+        channel: ChannelName = "latest",
         top_count: int | None = None,
         threshold: float | None = None,
         excluded_vector_ids: ArrayLike | None = None,
@@ -52,11 +54,13 @@ class ScoringCalls(BaseCalls):
         timeout_seconds: float | None = None,
         fail_fast: bool = False,
         without_removed_rows: bool = False,
+        own_floor: tuple[int, str] | None = None,
     ) -> ScoreResult:
         """Return each patch's exact nearest distance within one version.
 
-        Without `version`, the version is never below one that this client has scored on or waited
-        for. With `top_count`, only that many of the largest distances are computed, and with
+        Without `version`, it is that of `channel`, and never below one of that channel that this
+        client has scored on or waited for.
+        With `top_count`, only that many of the largest distances are computed, and with
         `threshold` only those above it; the other patches get NaN and -1.
         The default timeout is 30 seconds for each 8 MiB of patches.
         With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
@@ -64,10 +68,15 @@ class ScoringCalls(BaseCalls):
         With `part_type_id`, a later part type of the same name raises NotFoundError.
         With `fail_fast`, the call does not wait for its timeout while no node is reachable.
         `without_removed_rows` is for a Station's removal guard; see ScoreQuery.
+        `own_floor` is a Station's (version, digest), on which it stays while `channel` is below it.
         """
+        floor = own_floor if own_floor and version in (None, own_floor[0]) else None
         query = create_message(
             ScoreQuery,
             version=version,
+            channel=validate_channel(channel),
+            min_version=floor and floor[0],
+            digest=floor and floor[1],
             top_count=top_count,
             threshold=threshold,
             extractor_id=extractor_id,
@@ -97,24 +106,26 @@ class ScoringCalls(BaseCalls):
         self,
         part_type: str,
         *,
+        channel: ChannelName = "latest",
         part_type_id: str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> dict[str, tuple[int, str]]:
         """Return by URL the (version, digest) of each node that answers. Needs no quorum."""
         return await poll_heads(
-            self._connection, part_type, part_type_id, self._site, timeout_seconds
+            self._connection, part_type, part_type_id, self._site, timeout_seconds, channel
         )
 
     async def survey_heads(
         self,
         part_type: str,
         *,
+        channel: ChannelName = "latest",
         part_type_id: str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> tuple[int, str]:
         """Return the highest result of `poll_heads`."""
         heads = await self.poll_heads(
-            part_type, part_type_id=part_type_id, timeout_seconds=timeout_seconds
+            part_type, channel=channel, part_type_id=part_type_id, timeout_seconds=timeout_seconds
         )
         return max(heads.values())
 
@@ -133,13 +144,15 @@ class ScoringCalls(BaseCalls):
         """Return whether a majority of the endpoints report that this client's token is revoked."""
         return await confirm_revocation(self._connection, timeout_seconds)
 
-    def get_confirmation_time(self, part_type: str, version: int) -> float | None:
-        """Return when a quorum's head was last seen at most at `version`.
+    def get_confirmation_time(
+        self, part_type: str, version: int, channel: ChannelName = "latest"
+    ) -> float | None:
+        """Return when a quorum last had `channel` at most at `version`.
 
         The clock is `read_uptime_seconds`. Sends no request, and any thread may call it.
         """
-        confirmation = self._scorers[part_type].confirmation if part_type in self._scorers else None
-        return confirmation[1] if confirmation and confirmation[0] <= version else None
+        scorer = self._scorers.get(part_type)
+        return scorer.get_confirmation_time(version, channel) if scorer else None
 
     async def wait_for_confirmation(self, part_type: str, timeout_seconds: float) -> None:
         """Wait for the update of `get_confirmation_time` that a score starts after a pause."""
@@ -154,14 +167,16 @@ class ScoringCalls(BaseCalls):
         """
         self._get_scorer(part_type).start_preparation()
 
-    async def get_floor(self, part_type: str) -> tuple[int, str] | None:
-        """Return the highest (version, digest) that this client has scored on or waited for."""
-        return self._get_scorer(part_type).floor
+    async def get_floor(
+        self, part_type: str, channel: ChannelName = "latest"
+    ) -> tuple[int, str] | None:
+        """Return the highest (version, digest) of `channel` that was scored on or waited for."""
+        return self._get_scorer(part_type).get_floor(validate_channel(channel))
 
     async def raise_floor(
         self, part_type: str, version: int, digest: str, *, is_stored: bool = False
     ) -> None:
-        """`is_stored` marks a floor from a disk, which no lower head then confirms."""
+        """Raise that of `latest`. `is_stored` marks one from a disk: no lower head confirms it."""
         self._get_scorer(part_type).raise_floor(int(version), digest, is_stored=is_stored)
 
     async def discard_floor(self, part_type: str, version: int, digest: str) -> None:

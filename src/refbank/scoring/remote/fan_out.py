@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+from collections.abc import Awaitable, Callable
 
 import msgspec
 import numpy as np
 
 from refbank.errors import AuthenticationError, OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.routing import Router
@@ -57,6 +59,21 @@ async def request_shard_scores(
     return result, reply
 
 
+async def score_on_channel(
+    routes: RouteSource, query: ScoreQuery, score: Callable[[ScoreQuery], Awaitable[ScoreResult]]
+) -> ScoreResult:
+    """Omit `channel` while a node of release 0.5.0 may get the request, since it would refuse it.
+
+    Until the last one is upgraded, `stable` is the head. A result with an epoch is from later.
+    """
+    if query.channel != "latest" and not routes.get_route().has_channels:
+        result = await score(msgspec.structs.replace(query, channel="latest"))
+        if result.epoch is None:
+            return result
+        routes.request_refresh()
+    return await score(query)
+
+
 class FanOut:
     """The scoring path of one part type."""
 
@@ -69,8 +86,9 @@ class FanOut:
     ) -> None:
         self._transport, self._routes = transport, routes
         self.replicas = Replicas(health, routes, site)
-        self._routing: tuple[Manifest, Router] | None = None
-        self._refused_version = 0  # of a lagging replica, beside which the other shards failed
+        self._routings: dict[ChannelName, tuple[Manifest, Router]] = {}
+        # Of a lagging replica, beside which the other shards failed.
+        self._refused_versions: dict[ChannelName, int] = {"stable": 0, "latest": 0}
 
     async def score_patches(
         self,
@@ -80,9 +98,22 @@ class FanOut:
         options: CallOptions = _DEFAULT_OPTIONS,
     ) -> ScoreResult:
         """Return the minimum over all shards, or raise UnavailableError. Does not retry."""
-        route = self._routes.get_route()
-        preferred_version = query.version or max(query.min_version or 0, self._refused_version + 1)
-        groups = self.replicas.group_shards(route, preferred_version)
+        return await score_on_channel(
+            self._routes,
+            query,
+            lambda sent_query: self._score_groups(patches, sent_query, excluded_ids, options),
+        )
+
+    async def _score_groups(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        route, channel = self._routes.get_route(), query.channel
+        min_version = max(query.min_version or 0, self._refused_versions[channel] + 1)
+        groups = self.replicas.group_shards(route, query.version or min_version, channel)
         if len(groups) > 1:
             try:
                 return await self._score_in_two_rounds(
@@ -91,10 +122,11 @@ class FanOut:
             except UnavailableError as error:
                 version = min(groups.values())
                 if version < max(groups.values()) and not isinstance(error, OverloadedError):
-                    self._refused_version = version
+                    self._refused_versions[channel] = version
                 raise
-        if query.version is None and route.version > (query.min_version or 0):
-            query = msgspec.structs.replace(query, digest=route.digest)
+        pointer = route.get_pointer(channel)
+        if query.version is None and pointer.version > (query.min_version or 0):
+            query = msgspec.structs.replace(query, digest=pointer.digest)
         return await self._score_shards(
             next(iter(groups)), patches, None, query, excluded_ids, options
         )
@@ -124,16 +156,17 @@ class FanOut:
             ),
         )
 
-    async def _load_routing(self, version: int) -> tuple[Manifest, Router]:
-        routing = self._routing
-        if routing is None or routing[0].version != version:
-            encoded = await self._routes.read_version_file(version, "manifest")
-            manifest = decode_manifest(encoded)
+    async def _load_routing(self, version: int, channel: ChannelName) -> tuple[Manifest, Router]:
+        routing, stable = self._routings.get(channel), self._routes.get_route().stable
+        layout = stable.layout_digest if stable and stable.version == version else None
+        if routing is None or (routing[0].version, routing[0].layout_digest) != (version, layout):
+            read_file = self._routes.read_version_file
+            manifest = decode_manifest(await read_file(version, "manifest", layout))
             if routing is not None and routing[0].router == manifest.router:
                 router = routing[1]
             else:
-                router = Router.decode(await self._routes.read_version_file(version, "router"))
-            routing = self._routing = (manifest, router)
+                router = Router.decode(await read_file(version, "router", layout))
+            routing = self._routings[channel] = (manifest, router)
         return routing
 
     async def _score_in_two_rounds(
@@ -145,12 +178,14 @@ class FanOut:
         options: CallOptions,
     ) -> ScoreResult:
         """Score on shards that no one node holds, all in one version."""
+        version = query.version or max(query.min_version or 0, min(groups.values()))
         manifest, router = await self._load_routing(
-            query.version or max(query.min_version or 0, min(groups.values()))
+            version or self._routes.get_route().get_pointer(query.channel).version, query.channel
         )
         shard_query = ScoreQuery(
             version=manifest.version,
             digest=manifest.digest,
+            layout_digest=manifest.layout_digest,
             threshold=query.threshold,
             extractor_id=query.extractor_id,
             part_type_id=query.part_type_id,

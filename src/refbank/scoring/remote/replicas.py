@@ -10,6 +10,7 @@ from typing import Protocol
 
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.failover import race_nodes
 from refbank.protocol.messages import Credential, Replica, Route
 from refbank.protocol.node_health import OUTAGE_TIMEOUT_SECONDS, NodeHealth, Status
@@ -32,8 +33,8 @@ class RouteSource(Protocol):
 
     def request_refresh(self) -> None: ...
 
-    async def read_version_file(self, version: int, name: str) -> bytes:
-        """Return the encoded "manifest" or "router" of `version`."""
+    async def read_version_file(self, version: int, name: str, layout_digest: str | None) -> bytes:
+        """Return the encoded "manifest" or "router" of `version`, or of that rebuilt layout."""
 
 
 @dataclasses.dataclass
@@ -81,10 +82,12 @@ class Replicas:
                 await asyncio.wait([self._health.start_probe(url, "frames")])
                 connected += shards[url] if self._health.is_connected(url, "frames") else ()
 
-    def group_shards(self, route: Route, min_version: int) -> dict[Shards, int]:
+    def group_shards(
+        self, route: Route, min_version: int, channel: ChannelName = "latest"
+    ) -> dict[Shards, int]:
         """Cover all shards with few replicas, preferring responsive ones at this site.
 
-        Return each group of shards with the version that its replica has loaded.
+        Return each group of shards with the version that its replica has loaded for `channel`.
         """
         remaining = set(range(route.part_type.shard_count))
         groups, now = {}, time.monotonic()
@@ -100,14 +103,14 @@ class Replicas:
                 replicas,
                 key=lambda replica: (
                     not self._health.is_down(replica.url),
-                    replica.version >= min_version,
+                    replica.get_version(channel) >= min_version,
                     now >= self._refusing_until.get(replica.url, 0.0),
                     replica.site == self._site,
                     len(remaining.intersection(replica.shards)),
-                    replica.version,
+                    replica.get_version(channel),
                 ),
             )
-            groups[tuple(sorted(remaining.intersection(best.shards)))] = best.version
+            groups[tuple(sorted(remaining.intersection(best.shards)))] = best.get_version(channel)
             remaining.difference_update(best.shards)
         # A failed replica that is in no group would otherwise never be probed.
         self._health.probe_failed_nodes([replica.url for replica in route.replicas], "frames")

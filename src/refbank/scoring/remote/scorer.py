@@ -1,4 +1,4 @@
-"""A client's scoring state for one part type: its cached route and its version floor."""
+"""A client's scoring state for one part type: its cached route and its version floors."""
 
 from __future__ import annotations
 
@@ -20,6 +20,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.failover import retry_until_timeout
 from refbank.protocol.messages import Route
@@ -28,7 +29,7 @@ from refbank.protocol.npy import encode_array
 from refbank.protocol.outages import OutageGuard
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.scoring.remote.fan_out import FanOut
+from refbank.scoring.remote.fan_out import FanOut, score_on_channel
 from refbank.system.clock import read_uptime_seconds
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
@@ -65,9 +66,11 @@ class RemoteScorer:
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
         self._has_other_nodes = False
         self._retry_tokens, self._shed_until = _MAX_RETRY_TOKENS, 0.0
-        self.floor: tuple[int, str] | None = None
+        self.floor: tuple[int, str] | None = None  # of `latest`, so of every version that it knows
+        self._stable_floor: tuple[int, str] | None = None
         self._floor_raised_at = -float("inf")  # `read_uptime_seconds`
         self.confirmation: tuple[int, float] | None = None  # a quorum's head, and when it was read
+        self._confirmed_stable_version = 0  # of that read
         self.outage_guard = OutageGuard(connection.health, self._list_node_urls)
 
     def _list_node_urls(self) -> list[str]:
@@ -79,8 +82,22 @@ class RemoteScorer:
         connection = self._connection
         return not has_failed and not all(map(connection.health.is_down, connection.endpoints))
 
-    def raise_floor(self, version: int, digest: str, *, is_stored: bool = False) -> None:
+    def get_floor(self, channel: ChannelName) -> tuple[int, str] | None:
+        return self._stable_floor if channel == "stable" else self.floor
+
+    def get_confirmation_time(self, version: int, channel: ChannelName) -> float | None:
+        """Return when `channel` was last seen at most at `version`. Any thread may call it."""
+        if (confirmation := self.confirmation) is None:
+            return None
+        seen_version = self._confirmed_stable_version if channel == "stable" else confirmation[0]
+        return confirmation[1] if seen_version <= version else None
+
+    def raise_floor(
+        self, version: int, digest: str, channel: ChannelName = "latest", *, is_stored: bool = False
+    ) -> None:
         """With `is_stored`, `version` may be older than any confirmation of a lower head."""
+        if channel == "stable" and version > (self._stable_floor or (0,))[0]:
+            self._stable_floor = version, digest
         if self.floor is None or version > self.floor[0]:
             self.floor, self._floor_raised_at = (version, digest), read_uptime_seconds()
         if is_stored and self.floor[0] == version:
@@ -91,6 +108,8 @@ class RemoteScorer:
     def discard_floor(self, version: int, digest: str) -> None:
         if self.floor == (version, digest):
             self.floor = None
+        if self._stable_floor == (version, digest):
+            self._stable_floor = None
 
     def get_route(self) -> Route:
         assert self._route is not None
@@ -114,9 +133,10 @@ class RemoteScorer:
         if self._preparation is None or self._preparation.done():
             self._preparation = asyncio.create_task(prepare_scoring())
 
-    async def read_version_file(self, version: int, name: str) -> bytes:
+    async def read_version_file(self, version: int, name: str, layout_digest: str | None) -> bytes:
         path = format_path(self._part_type, "versions", version, name)
-        return (await self._connection.request_once("GET", path))[1]
+        query = {"layout_digest": layout_digest}
+        return (await self._connection.request_once("GET", path, query=query))[1]
 
     async def close(self) -> None:
         await cancel_tasks([task for task in (self._refresh_task, self._preparation) if task])
@@ -135,6 +155,7 @@ class RemoteScorer:
         self._route_cluster_id = connection.cluster.cluster_id
         self._received_at = read_uptime_seconds()
         if self._route.has_quorum and self._route.age_seconds is not None:
+            self._confirmed_stable_version = self._route.get_pointer("stable").version
             self._record_confirmation(self._route.version, sent_at - self._route.age_seconds)
         # A sole replica may be the next node of a rolling restart, once the other one is back.
         has_sole_replica = len(self._route.replicas) <= 1
@@ -235,27 +256,43 @@ class RemoteScorer:
                 self._route_url = random.choice(self._connection.endpoints)
             # An endpoint, as a gateway, may reach replicas that this client cannot, and it loads
             # versions that the replicas no longer hold.
+            stable = self.get_route().stable if query.channel == "stable" else None
+            if stable and query.version is None and stable.version < (query.min_version or 0):
+                query = msgspec.structs.replace(query, version=query.min_version)
             is_old = query.version is not None and type(error) is UnavailableError
             if not is_old and not isinstance(error, NodeUnreachableError):
                 raise
-            parameters, chunks = msgspec.structs.asdict(query), [*encode_array(patches)]
-            parameters["without_removed_rows"] = 1 if query.without_removed_rows else None
-            if excluded_ids is not None:
-                parameters["excluded_count"] = excluded_ids.size
-                chunks.append(excluded_ids.tobytes())
-            try:
-                headers, body = await self._connection.request_once(
-                    "POST",
-                    format_path(self._part_type, "scores"),
-                    is_live_part=options.priority == "live",
-                    headers=options.encode_headers(),
-                    query=parameters,
-                    chunks=chunks,
-                )
-            except (UnavailableError, asyncio.CancelledError):
-                self._gateway_failed_at = time.monotonic()
-                raise
-            return ScoreResult.decode(headers, body)
+            return await score_on_channel(
+                self,
+                query,
+                lambda sent: self._score_on_gateway(patches, sent, excluded_ids, options),
+            )
+
+    async def _score_on_gateway(
+        self,
+        patches: Vectors,
+        query: ScoreQuery,
+        excluded_ids: VectorIds | None,
+        options: CallOptions,
+    ) -> ScoreResult:
+        parameters, chunks = msgspec.to_builtins(query), [*encode_array(patches)]
+        parameters["without_removed_rows"] = 1 if query.without_removed_rows else None
+        if excluded_ids is not None:
+            parameters["excluded_count"] = excluded_ids.size
+            chunks.append(excluded_ids.tobytes())
+        try:
+            headers, body = await self._connection.request_once(
+                "POST",
+                format_path(self._part_type, "scores"),
+                is_live_part=options.priority == "live",
+                headers=options.encode_headers(),
+                query=parameters,
+                chunks=chunks,
+            )
+        except (UnavailableError, asyncio.CancelledError):
+            self._gateway_failed_at = time.monotonic()
+            raise
+        return ScoreResult.decode(headers, body)
 
     async def _score_batch(
         self,
@@ -271,9 +308,9 @@ class RemoteScorer:
         part_count = min(max(1.0, len(patches) / PATCHES_PER_PART), _MAX_RETRY_TOKENS)
 
         async def attempt_scoring() -> ScoreResult:
-            if self.floor is None or query.version not in (None, self.floor[0]):
+            version, digest = self.get_floor(query.channel) or (0, "")
+            if version <= (query.min_version or 0) or query.version not in (None, version):
                 return await self._score_once(patches, query, excluded_ids, options)
-            version, digest = self.floor
             floor_query = msgspec.structs.replace(query, min_version=version, digest=digest)
             return await self._score_once(patches, floor_query, excluded_ids, options)
 
@@ -297,8 +334,8 @@ class RemoteScorer:
         self._retry_tokens = min(self._retry_tokens + earned_tokens, _MAX_RETRY_TOKENS)
         return result
 
-    def _is_below_floor(self, version: int) -> bool:
-        return self.floor is not None and version < self.floor[0]
+    def _is_below_floor(self, version: int, channel: ChannelName = "latest") -> bool:
+        return version < (self.get_floor(channel) or (0,))[0]
 
     def _describe_restarts(self, attempt_count: int) -> str:
         return (
@@ -315,7 +352,10 @@ class RemoteScorer:
         excluded_ids: VectorIds | None,
         priority: Priority = "live",
     ) -> ScoreResult:
-        """Score any number of patches on one version, which is at or above the floor."""
+        """Score any number of patches on one version, which is at or above the channel's floor.
+
+        The caller's own floor in `query` binds no other call, since it may be above the channel.
+        """
         batch_size = min(_REQUEST_BYTES // patches[0].nbytes, _REQUEST_PATCH_COUNT)
         starts = range(0, len(patches), batch_size)
         if timeout_seconds is None:
@@ -338,7 +378,7 @@ class RemoteScorer:
                     message = self._describe_restarts(attempt_count - 1)
                     raise UnavailableError(f"{message}. Its last attempt: {error}") from error
                 version, digest = results[0].version, results[0].digest
-                if query.version is None and self._is_below_floor(version):
+                if query.version is None and self._is_below_floor(version, query.channel):
                     break
                 batch_query = msgspec.structs.replace(query, version=version, digest=digest)
             digests = {result.digest for result in results}
@@ -347,11 +387,15 @@ class RemoteScorer:
             if len(digests) > 1:
                 raise UnavailableError(f"version={version} has conflicting digests {digests}")
             # A concurrent call may have raised the floor while this one was in flight.
-            if query.version is not None or not self._is_below_floor(version):
+            if query.version is not None or not self._is_below_floor(version, query.channel):
                 break
             if is_bulk and attempt_count == _MAX_BULK_ATTEMPT_COUNT:
                 raise UnavailableError(self._describe_restarts(attempt_count))
-        self.raise_floor(version, digest)
+        is_channel_version = query.version is None and (
+            version > (query.min_version or 0)
+            or version <= self.get_route().get_pointer(query.channel).version
+        )
+        self.raise_floor(version, digest, query.channel if is_channel_version else "latest")
         distances = np.concatenate([result.distances for result in results])
         vector_ids = np.concatenate([result.vector_ids for result in results])
         return ScoreResult(version, digest, distances, vector_ids, results[0].epoch).finalize(

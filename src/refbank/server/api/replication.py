@@ -75,7 +75,11 @@ class ReplicationApi:
                 "GET",
                 request.path,
                 HeadResponse,
-                query={"nonce": query.nonce, "part_type_id": query.part_type_id},
+                query={
+                    "nonce": query.nonce,
+                    "part_type_id": query.part_type_id,
+                    "channel": query.channel,
+                },
                 timeout_seconds=_CONFIRMATION_TIMEOUT_SECONDS,
             )
         except RefbankError:
@@ -99,7 +103,9 @@ class ReplicationApi:
             fetch.cancel()
         if self._node.peers.member.is_voter and query.nonce and head.age_seconds is not None:
             keys, statement = self._node.keyring.private_keys, read_statement(head.signed)
-            confirmation = sign_confirmation(keys, query.nonce, statement, head.age_seconds)
+            confirmation = sign_confirmation(
+                keys, query.nonce, statement, head.age_seconds, query.channel
+            )
         return create_json_response(msgspec.structs.replace(head, confirmation=confirmation))
 
     async def wait_for_removed_rows(self, request: web.Request) -> web.Response:

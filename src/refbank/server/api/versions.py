@@ -107,7 +107,9 @@ class VersionApi:
     ) -> web.Response:
         node, part_type = self._node, request.match_info["part_type"]
         try:
-            body = await node.scoring.read_version_file(part_type, version, name)
+            body = await node.scoring.read_version_file(
+                part_type, version, name, request.query.get("layout_digest")
+            )
         except OSError as error:  # A full disk cannot even create the part type's directory.
             node.disk.record_error(error)
             group = node.catalog.list_group(

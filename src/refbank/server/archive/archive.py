@@ -13,6 +13,7 @@ import msgspec
 
 from refbank.banks.store import PartTypeStore
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
@@ -32,7 +33,7 @@ from refbank.server.archive.transfers import BlobFetcher
 from refbank.server.archive.unpacked_blobs import UnpackedBlobs
 from refbank.server.cluster import keys
 from refbank.server.cluster.broadcast import call_until_enough
-from refbank.server.cluster.catalog import Head, decode_head
+from refbank.server.cluster.catalog import Head, decode_channel_state, decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.part_types import skip_lost_versions
 from refbank.server.concurrency import Signal
@@ -84,6 +85,7 @@ class Archive:
         self.unpacked = UnpackedBlobs(store)
         self.collector = GarbageCollector(store.blobs)
         self.compaction = PreparedCompaction(self.fetcher)
+        self.is_layout_being_written = False  # Collection then waits; see server/channels.
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
         self.version_changed = Signal()
         self._catch_up_lock = asyncio.Lock()
@@ -285,6 +287,14 @@ class Archive:
 
     # Repair and collection
 
+    async def _list_channel_blobs(self, state: ChannelState) -> set[str]:
+        """Return those of `stable`, and of the version that is about to become it."""
+        digests = {pointer.blob_digest for pointer in state.list_pointers()}
+        for digest in list(digests):
+            with contextlib.suppress(MissingBlobError):  # The promoter rebuilds a lost layout.
+                digests.update((await self.read_manifest(digest)).list_recomputable_blobs())
+        return digests
+
     async def _list_retained_blobs(self) -> set[str]:
         history, pinned = self.store.history, self.part_type.settings.pinned_versions
         digests: Iterable[str | None] = await asyncio.to_thread(
@@ -407,7 +417,9 @@ class Archive:
             await self.fetcher.fetch_blobs(await self._list_held_blobs())
         # Recomputable blobs may have left retention on the other nodes; nothing waits for them.
         with contextlib.suppress(MissingBlobError):
-            await self.fetcher.fetch_blobs(await self._list_retained_blobs())
+            state = self._catalog.channels.get(self.name, ChannelState())
+            digests = await self._list_retained_blobs() | await self._list_channel_blobs(state)
+            await self.fetcher.fetch_blobs(digests)
         self._repaired_version = version
         if is_complete:
             delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)
@@ -419,7 +431,7 @@ class Archive:
 
     async def collect_garbage(self) -> None:
         digests = await self.collector.list_loose_blobs()
-        if self.compaction.is_being_written:
+        if self.compaction.is_being_written or self.is_layout_being_written:
             return
         indexed_version = self.version
         head = await self.read_head()
@@ -439,8 +451,11 @@ class Archive:
             entries = await asyncio.to_thread(self.copies.list_entries)
         referenced.update(record.blob for record in select_records(entries) if record.blob)
         referenced.update(entry.blob for entry in entries if isinstance(entry, Contribution))
-        # Read after `version`, so it includes every hold that was conditional on an earlier head.
-        referenced.update(await self._list_held_blobs())
+        # Read after `version`, so it has each hold and promotion that required an earlier head.
+        reads = [keys.format_held_prefix(self.name), keys.CHANNELS + self.name]
+        records = (await self.coordinator.store.transact(reads=reads)).records
+        referenced.update(list_held_blobs(records, self.name))
+        referenced |= await self._list_channel_blobs(decode_channel_state(records, self.name))
         if head is not None:
             manifest = await self.read_manifest(head.digest)
             referenced.update(self.compaction.list_reserved_blobs(manifest))

@@ -6,6 +6,7 @@ import asyncio
 from collections import defaultdict
 
 from refbank.errors import NotFoundError, UnavailableError
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.heads import read_statement, sign_head
 from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import Member, PartType
@@ -27,17 +28,18 @@ class HeadFeed:
     def __init__(self, coordinator: Coordinator) -> None:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._signals: defaultdict[str, Signal] = defaultdict(Signal)
-        self._announced_digests: dict[str, str] = {}
-        self._offers: dict[str, dict[str, Manifest]] = {}  # recent manifests, by part type
+        self._announced_digests: dict[str, object] = {}
+        self._offers: dict[tuple[str, ChannelName], dict[str, Manifest]] = {}  # recent manifests
         self._live_members: tuple[float, list[Member]] = (-_LIVE_MEMBERS_SECONDS, [])
         self._coordinator = coordinator
         self._catalog.add_removal_listener(lambda name: self._signals[name].notify())
 
     async def announce_heads(self) -> None:
-        """Wake only the subscribers of the part types whose heads have moved."""
+        """Wake only the subscribers of the part types whose channels have moved."""
         for name, head in self._catalog.heads.items():
-            if self._announced_digests.get(name) != head.digest:
-                self._announced_digests[name] = head.digest
+            digests = head.digest, self._catalog.get_separate_stable(name)
+            if self._announced_digests.get(name) != digests:
+                self._announced_digests[name] = digests
                 self._signals[name].notify()
 
     def _list_live_members(self) -> list[Member]:
@@ -66,36 +68,42 @@ class HeadFeed:
             await self._signals[name].wait_until(
                 lambda: (
                     catalog.part_types.get(name) != part_type
-                    or (name in catalog.heads and catalog.heads[name].version > known_version)
+                    or catalog.get_channel_pointer(name, query.channel).version > known_version
                 ),
                 query.wait_seconds,
             )
         part_type = await self._coordinator.find_part_type_by_id(name, query.part_type_id)
         check_not_retired(part_type)
-        head = catalog.heads.get(name)
+        pointer = catalog.get_channel_pointer(name, query.channel)
         if (signed := catalog.get_signed_head(name)) is None:
             raise UnavailableError(f"this node has no signed head of part_type={name!r} yet")
         if previous_key is not None:
             signed = sign_head(previous_key, read_statement(signed))
         return HeadResponse(
             part_type=part_type,
-            version=head.version if head else 0,
-            digest=head.digest if head else "",
+            version=pointer.version,
+            digest=pointer.digest,
             signed=signed,
             age_seconds=catalog.get_age_seconds(),
             sources=self.list_sources(part_type, query.site, subscriber_key),
         )
 
     async def _is_offered(self, archive: Archive, digest: str) -> bool:
-        head = self._catalog.heads.get(archive.name)
-        known, offers = self._offers.get(archive.name, {}), dict[str, Manifest]()
-        manifest_digest = head.digest if head else None
-        while manifest_digest is not None and len(offers) < RETAINED_VERSION_COUNT:
+        has_stable = self._catalog.get_separate_stable(archive.name) is not None
+        return (
+            has_stable and await self._is_in_channel(archive, digest, "stable")
+        ) or await self._is_in_channel(archive, digest, "latest")
+
+    async def _is_in_channel(self, archive: Archive, digest: str, channel: ChannelName) -> bool:
+        known, offers = self._offers.get((archive.name, channel), {}), dict[str, Manifest]()
+        manifest_digest: str | None
+        manifest_digest = self._catalog.get_channel_pointer(archive.name, channel).blob_digest
+        while manifest_digest and len(offers) < RETAINED_VERSION_COUNT:
             manifest = known.get(manifest_digest) or await archive.read_manifest(manifest_digest)
             offers[manifest_digest] = manifest
             if digest == manifest.row_changes or digest in list_replica_blobs(manifest):
                 if not offers.keys() <= known.keys():
-                    self._offers[archive.name] = offers
+                    self._offers[archive.name, channel] = offers
                 return True
             manifest_digest = manifest.previous_digest
         return False
@@ -110,5 +118,5 @@ class HeadFeed:
         if not await self._is_offered(archive, digest):
             raise NotFoundError(
                 f"blob {digest} is no manifest or segment of the last {RETAINED_VERSION_COUNT} "
-                f"versions of part_type={archive.name!r}"
+                f"versions of a channel of part_type={archive.name!r}"
             )

@@ -125,7 +125,9 @@ class ShardHost:
                     shards.intersection_update(self._assigned.get(name, ()))
                 if shards:
                     version = replica.current.manifest.version
-                    loaded[name] = LoadedShards(version, tuple(sorted(shards)))
+                    loaded[name] = LoadedShards(
+                        version, tuple(sorted(shards)), replica.get_stable_version(shards)
+                    )
         return loaded
 
     def count_loading_shards(self) -> dict[str, int]:

@@ -14,7 +14,7 @@ from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, Catalog
 from refbank.server.cluster.peers import NodeState, Peers, rank_members
 from refbank.server.scoring.planning import Assignment, Demand, Host, plan_placement
 from refbank.system.files import read_checked_file
@@ -196,7 +196,13 @@ class Placement:
 
     def list_replicas(self, name: str) -> tuple[Replica, ...]:
         return tuple(
-            Replica(url=member.url, site=member.site, version=loaded.version, shards=loaded.shards)
+            Replica(
+                url=member.url,
+                site=member.site,
+                version=loaded.version,
+                shards=loaded.shards,
+                stable_version=loaded.stable_version,
+            )
             for member in self._catalog.list_members()
             if (state := self._peers.get_state(member))
             and state.can_score
@@ -243,6 +249,8 @@ class Placement:
             has_quorum=self._peers.has_quorum(),
             # A client would apply the age to the lost versions above `head`.
             age_seconds=None if is_rolled_back else self._catalog.get_age_seconds(),
+            stable=self._catalog.get_separate_stable(name),
+            has_channels=self._catalog.feature_level >= FEATURE_LEVEL_0_6,
         )
 
     async def stage_version(self, draft: Manifest) -> None:
@@ -250,7 +258,7 @@ class Placement:
         name, failed = draft.part_type, set[Member]()
 
         async def stage_on_member(member: Member) -> None:
-            request = StageRequest(digest=draft.digest, shards=replicas[member])
+            request = StageRequest(digest=draft.blob_digest, shards=replicas[member])
             path = f"/internal/part-types/{name}/staged"
             try:
                 await self._peers.call_peer(member, "PUT", path, message=request)

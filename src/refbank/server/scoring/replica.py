@@ -11,7 +11,8 @@ from collections.abc import Collection, Sequence
 from refbank.banks.export import rebuild_index
 from refbank.banks.store import read_manifest
 from refbank.errors import RefbankError, UnavailableError
-from refbank.protocol.manifests import Manifest, decode_manifest
+from refbank.protocol.channels import VersionPointer
+from refbank.protocol.manifests import Manifest, decode_manifest, list_replica_blobs
 from refbank.protocol.messages import Member
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.residency import compute_usable_bytes
@@ -25,6 +26,7 @@ from refbank.server.cluster.peers import Peers, rank_members
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import delete_other_blobs
 from refbank.storage.blobs import MissingBlobError
+from refbank.system.files import read_checked_file, write_checked_file
 from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use
@@ -43,12 +45,15 @@ def rank_version_hosts(
 
 
 class BankReplica(Subscriber):
-    """A subscriber that also holds staged drafts, pinned versions and old ones on request."""
+    """A subscriber that also holds `stable`, staged drafts, pinned and requested versions."""
 
     def __init__(self, archive: Archive, peers: Peers, thread_count: int) -> None:
         super().__init__(archive.store.directory, archive.store.blobs, archive.fetcher)
         self.archive, self._peers, self._thread_count = archive, peers, thread_count
-        self._loads = SingleFlight()
+        self._loads, self._catalog = SingleFlight(), archive.coordinator.catalog
+        # While `stable` is not the head, this names it for a restart in an outage.
+        self._stable_path = archive.store.directory / "served-stable-version"
+        self._saved_stable_digest: str | None = None
         self._pin_attempted_at = -float("inf")
         self.planned_residency: Residency = "rows"
 
@@ -77,7 +82,8 @@ class BankReplica(Subscriber):
     async def find_manifest(self, version: int) -> Manifest:
         """Return a committed manifest: from memory, this node's history or a storage node."""
         for loaded in self._versions.values():
-            if loaded.is_committed and loaded.manifest.version == version:
+            is_original = loaded.manifest.layout_digest is None
+            if loaded.is_committed and loaded.manifest.version == version and is_original:
                 return loaded.manifest
         members = self._peers.list_admitted(self.archive.list_group())
         if self.archive.is_in_group:
@@ -96,7 +102,8 @@ class BankReplica(Subscriber):
     def request_named_version(self, query: ScoreQuery, shards: Sequence[int]) -> None:
         """Start to load a version that a caller knows to be committed, but this node does not."""
         digest, version = query.digest, query.version or query.min_version or 0
-        if digest and self.current and version > self.current.manifest.version:
+        served = self.stable if query.channel == "stable" else self.current
+        if digest and self.current and served and version > served.manifest.version:
 
             async def load_named_version() -> None:
                 await self.load_version(digest, shards)
@@ -124,30 +131,82 @@ class BankReplica(Subscriber):
         return self._loads.start_task("loading an old version", load_old_version)
 
     def adopt_head(self, head: Head, shards: Collection[int]) -> None:
-        """Make `head` current at once if it is staged."""
-        loaded = self._versions.get(head.digest)
-        if loaded is not None and set(shards) <= loaded.shards.keys():
-            self._set_current(loaded)
+        """Serve the catalog's `head` and `stable` at once if they are staged."""
+        stable = self._catalog.get_separate_stable(self.archive.name) or head.pointer
+        for pointer, set_version in (head.pointer, self._set_current), (stable, self._set_stable):
+            loaded = self._versions.get(pointer.blob_digest)
+            if loaded is not None and set(shards) <= loaded.shards.keys():
+                set_version(loaded)
+
+    def _set_stable(self, loaded: LoadedVersion) -> None:
+        """An equal version has another layout."""
+        loaded.is_committed, previous = True, self.stable
+        if previous is None or (
+            loaded is not previous and loaded.manifest.version >= previous.manifest.version
+        ):
+            if previous is not None:
+                previous.used_at = time.monotonic()
+            self.stable = loaded
+            self._peers.own_state_changed.notify()
+
+    def get_stable_version(self, shards: Collection[int]) -> int | None:
+        """See `Replica.stable_version`."""
+        if (stable := self.stable) is self.current:
+            return None
+        return stable.manifest.version if stable and set(shards) <= stable.shards.keys() else 0
 
     def _set_current(self, loaded: LoadedVersion) -> None:
         if self.switch_version(loaded):
             self._peers.own_state_changed.notify()
 
     async def follow_head(self, head: Head, shards: Collection[int]) -> None:
-        """Hold `shards` of the head and of the pinned versions."""
+        """Hold `shards` of the catalog's `head`, of `stable` and of the pinned versions."""
+        stable = self._catalog.get_separate_stable(self.archive.name)
         try:
-            self._set_current(await self.load_version(head.digest, shards))
+            await self._load_channels(head, stable, shards)
         except (UnavailableError, OSError):
-            # Cut off with only part of the head, the node serves the last version that it had.
-            if (digest := await self.read_served_digest()) is not None:
-                self._set_current(await self.load_version(digest, shards))
+            # Cut off with only part of a version, the node serves the last one that it had.
+            await self._load_served_versions(stable or head.pointer, shards)
             raise
+        await self._save_stable_digest(stable.blob_digest if stable else "")
         await self.save_served_version(head.digest)
         if time.monotonic() - self._pin_attempted_at > 10.0:
             self._pin_attempted_at = time.monotonic()
             for version in self.archive.part_type.settings.pinned_versions:
                 with contextlib.suppress(RefbankError):
                     await self._load_pinned_version(await self.find_manifest(version), shards)
+
+    async def _load_channels(
+        self, head: Head, stable: VersionPointer | None, shards: Collection[int]
+    ) -> None:
+        """`stable` comes first, so that the head can extend its shards, and fails by itself."""
+        error = None
+        if stable is not None:
+            try:
+                self._set_stable(await self.load_version(stable.blob_digest, shards))
+            except (UnavailableError, OSError) as stable_error:
+                error = stable_error
+        self._set_current(loaded := await self.load_version(head.digest, shards))
+        if stable is None:
+            self._set_stable(loaded)
+        if error is not None:
+            raise error
+
+    async def _load_served_versions(self, stable: VersionPointer, shards: Collection[int]) -> None:
+        if (digest := await self.read_served_digest()) is not None:
+            self._set_current(await self.load_version(digest, shards))
+        if content := await asyncio.to_thread(read_checked_file, self._stable_path):
+            digest = content.decode()
+        if digest is not None and (await self.fetch_manifest(digest)).version <= stable.version:
+            self._set_stable(await self.load_version(digest, shards))
+
+    async def _save_stable_digest(self, digest: str) -> None:
+        if digest != self._saved_stable_digest:
+            if digest:
+                await asyncio.to_thread(write_checked_file, self._stable_path, digest.encode())
+            else:
+                await asyncio.to_thread(self._stable_path.unlink, missing_ok=True)
+            self._saved_stable_digest = digest
 
     async def _load_pinned_version(self, manifest: Manifest, shards: Collection[int]) -> None:
         """If its shards were collected, the storage node that gateways ask for it rebuilds it."""
@@ -162,21 +221,28 @@ class BankReplica(Subscriber):
                 self.request_old_version(manifest)
 
     def release_shards(self, kept_shards: Collection[int]) -> None:
-        """Stop serving the current version's other shards."""
-        if self.current is not None and self.current.shards.keys() - kept_shards:
-            self.current.shards = {s: v for s, v in self.current.shards.items() if s in kept_shards}
-            if not self.current.shards:
-                self.current = None
-            self._peers.own_state_changed.notify()
+        """Stop serving the other shards."""
+        for loaded in self.current, self.stable:
+            if loaded is not None and loaded.shards.keys() - kept_shards:
+                loaded.shards = {s: v for s, v in loaded.shards.items() if s in kept_shards}
+                self._peers.own_state_changed.notify()
+        if self.current is not None and not self.current.shards:
+            self.current = self.stable = None
 
     def unload_unused_versions(self) -> None:
         pinned = self.archive.part_type.settings.pinned_versions
-        self.unload_versions(_UNUSED_SECONDS, RETAINED_VERSION_COUNT, pinned)
+        state = self._catalog.channels.get(self.archive.name)
+        digests = [pointer.blob_digest for pointer in state.list_pointers()] if state else []
+        self.unload_versions(_UNUSED_SECONDS, RETAINED_VERSION_COUNT, pinned, digests)
 
     async def delete_cached_blobs(self, relayed_digests: Collection[str] = ()) -> None:
         """Outside the storage group every blob is a cache; keep those of loaded versions."""
         kept = {d for loaded in self._versions.values() for d in loaded.manifest.list_blobs()}
         kept.update(relayed_digests, self.archive.fetcher.downloads, self.files.list_used_digests())
+        if relayed_digests and (stable := self._catalog.get_separate_stable(self.archive.name)):
+            with contextlib.suppress(MissingBlobError):
+                manifest = await asyncio.to_thread(read_manifest, self.blobs, stable.blob_digest)
+                kept.update(list_replica_blobs(manifest))
         if self.current is not None:
             kept.update(self.archive.compaction.list_reserved_blobs(self.current.manifest))
         await asyncio.to_thread(delete_other_blobs, self.archive.store.blobs, kept)

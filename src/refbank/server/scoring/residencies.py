@@ -47,6 +47,9 @@ class ResidencyManager:
             )
             for residency, size in BYTES_PER_VALUE.items()
         }
+        for shard in replica.list_unshared_shards() if replica else ():
+            if all(shard is not other for other in loaded.values()):  # Only `stable` has its base.
+                byte_counts = {r: count + shard.byte_counts[r] for r, count in byte_counts.items()}
         return BankMemory(byte_counts, self.plan.get(name, "codes"), self._demands.get(name, 0.0))
 
     def update_residencies(
@@ -80,7 +83,7 @@ class ResidencyManager:
         for name in self.plan.keys() & replicas.keys():
             replica = replicas[name]
             replica.planned_residency = residency = self.plan[name]
-            shards = replica.current.shards.values() if replica.current else ()
+            shards = [shard for _, shard in replica.list_served_shards()]
             if steps := {RANKS[residency] - RANKS[s.index.residency] for s in shards} - {0}:
                 changes.append((min(steps) > 0, -self._demands[name], name))
         if changes:

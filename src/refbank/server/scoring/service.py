@@ -50,8 +50,8 @@ def check_query(part_type: PartType, query: ScoreQuery) -> None:
     check_part_type_id(part_type, query.part_type_id)
     check_not_retired(part_type)
     check_extractor(part_type, query.extractor_id)
-    if query.digest is not None:
-        validate_digest(query.digest)
+    for digest in filter(None, (query.digest, query.layout_digest)):
+        validate_digest(digest)
 
 
 class _LocalRoutes:
@@ -66,8 +66,8 @@ class _LocalRoutes:
     def request_refresh(self) -> None:
         """Heartbeats keep the view current."""
 
-    async def read_version_file(self, version: int, name: str) -> bytes:
-        return await self._service.read_version_file(self._name, version, name)
+    async def read_version_file(self, version: int, name: str, layout_digest: str | None) -> bytes:
+        return await self._service.read_version_file(self._name, version, name, layout_digest)
 
 
 class _LoadedBankScorer:
@@ -138,11 +138,19 @@ class ScoringService:
                 raise NotFoundError(f"part_type={name!r} has an empty bank: no version yet")
         return self.placement.create_route(name)
 
-    async def read_version_file(self, name: str, version: int, file_name: str) -> bytes:
+    async def read_version_file(
+        self, name: str, version: int, file_name: str, layout_digest: str | None = None
+    ) -> bytes:
         """Return the encoded "manifest" or "router". A loaded version needs no other node."""
         replica = await self._host.open_replica(name)
-        archive, manifest = replica.archive, await replica.find_manifest(version)
-        digest = manifest.digest if file_name == "manifest" else manifest.router
+        archive, stable = replica.archive, self._coordinator.catalog.get_separate_stable(name)
+        if layout_digest is None:
+            manifest = await replica.find_manifest(version)
+        elif stable and (stable.version, stable.layout_digest) == (version, layout_digest):
+            manifest = await replica.fetch_manifest(layout_digest)
+        else:
+            raise UnavailableError(f"layout_digest={layout_digest!r:.80} is not that of `stable`")
+        digest = manifest.blob_digest if file_name == "manifest" else manifest.router
         if blake3(encoded := encode_manifest(manifest)).hexdigest() == digest:
             return encoded  # A node that cannot write could not fetch the blob.
         try:
@@ -260,6 +268,9 @@ class ScoringService:
             head = self._coordinator.catalog.heads.get(name)
             # Below a retraction, the route decides whether this node's replica may answer.
             min_version = query.version or (head and head.retracted_version) or 0
+            stable = self._coordinator.catalog.get_separate_stable(name)
+            if stable is not None and query.channel == "stable":
+                min_version = min(min_version, stable.version)
             selected = replica.select_version(query, shards)
             if selected is not None and selected[0].version >= min_version:
                 return _LoadedBankScorer(self, part_type)

@@ -55,7 +55,7 @@ def test_node_that_cannot_load_leaves_the_route_only_for_a_retraction(view):
 
 def test_later_retraction_does_not_extend_the_time_for_a_download(view):
     view.now, view.catalog.heads["door"].retracted_version = 40, 3
-    view.states["center"].loaded["door"].version = 3
+    view.states["center"].loaded["door"] = LoadedShards(3, (0,))
     assert list_route_urls(view) == ["center", "plant"]
     view.now = 61
     assert list_route_urls(view) == ["center"]

@@ -18,6 +18,7 @@ from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import (
     backups,
     decision_replies,
+    evaluation,
     ledger,
     messages,
     records,
@@ -241,6 +242,46 @@ OPERATIONS = {
         "Record removals with their authors and times, whether or not their targets exist.",
         removals.AddedRemovals,
         body=list[ledger.Removal],
+    ),
+    "list_evaluation_parts": Operation(
+        "List the evaluation set, from a quorum.", list[evaluation.EvaluationPart]
+    ),
+    "add_evaluation_part": Operation(
+        "Add one part's patches to the evaluation set. A repetition has no effect.",
+        evaluation.EvaluationPart,
+        VECTORS,
+        evaluation.EvaluationPartQuery,
+    ),
+    "remove_evaluation_part": Operation(
+        "Remove a part from the evaluation set; return its ID.",
+        str,
+        query=evaluation.PartRemovalQuery,
+    ),
+    "evaluate_version": Operation(
+        "Score the evaluation set on a version, by default the head. A large set takes minutes.",
+        evaluation.EvaluationReport,
+        query=evaluation.EvaluationQuery,
+    ),
+    "list_registered_defects": Operation(
+        "List the stations' registered defects, from a quorum. A station may list only its own.",
+        list[evaluation.RegisteredDefect],
+        query=evaluation.DefectListQuery,
+    ),
+    "renew_defect_threshold": Operation(
+        "Set the thresholds under which the gate judges a station's defects.",
+        evaluation.DefectThreshold,
+        evaluation.DefectThreshold,
+    ),
+    "register_defect": Operation(
+        f"Register up to {evaluation.MAX_DEFECT_PATCH_COUNT} patches of a known defect, the "
+        "farthest first; return its ID. The station's threshold must be set.",
+        str,
+        VECTORS,
+        evaluation.PatchQuery,
+    ),
+    "unregister_defect": Operation("End a defect's registration; return its ID.", str),
+    "dismiss_defect": Operation(
+        "Let the gate ignore a registered defect; return its ID.", str, evaluation.DismissalRequest
     ),
     "list_records": Operation(
         "List the confirmed records that a version does not list, for a backup.",
@@ -574,6 +615,10 @@ class DocumentBuilder:
         operation = OPERATIONS[name]
         success = {"description": "Success.", "content": self.create_content(operation.response)}
         parameters = self.create_parameters(endpoint.path, operation.query)
+        if name == "evaluate_version":
+            descriptions = {"threshold": "Replaces the one that false_reject_rate gives."}
+            builder = DocumentBuilder(descriptions)
+            parameters = builder.create_parameters(endpoint.path, operation.query)
         if name == "submit_contribution":
             parameters += self.create_parameters("", uploads.UploadQuery)
             parameters += [BATCH_IDS_PARAMETER, WAS_HELD_PARAMETER]

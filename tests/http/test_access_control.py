@@ -28,6 +28,8 @@ STATION_CHANGES = {
         "withdrawals",
         "contributions/{contribution_id}/retraction",
         "stations/{station_id}/cancellations",
+        "stations/{station_id}/defect-threshold",
+        "stations/{station_id}/defects/{defect_id}",
         "stations/{station_id}/withdrawn-approvals",
         "station-reports/{station_id}",
         "replica/reports/{station_id}",
@@ -38,6 +40,8 @@ REVIEWER_CHANGES = {
     f"{PART_TYPE}/{name}"
     for name in (
         "retractions",
+        "evaluation-parts",
+        "stations/{station_id}/defects/{defect_id}/dismissal",
         "contributions/{contribution_id}/approval",
         "contributions/{contribution_id}/kept-copies",
         "contributions/{contribution_id}/rejection",

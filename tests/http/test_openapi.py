@@ -120,6 +120,16 @@ def test_every_operation_answers_as_described(
     assert call("get_contribution", **rejected, expected_status=404)["review"]
     call("approve_contribution", **contribution)
     call("list_near_copies", **door)
+    call("add_evaluation_part", body, **door, part_id="A 1", label="good")
+    assert call("evaluate_version", **door, baseline_version=1)["baseline"]["version"] == 1
+    assert len(call("list_evaluation_parts", **door)) == 1
+    call("remove_evaluation_part", **door, part_id="A 1")
+    thresholds, defect = {"threshold": 1, "threshold_cap": 2}, {"defect_id": "crack", **door}
+    call("renew_defect_threshold", thresholds, **door, station_id="s1")
+    call("register_defect", body, **defect, station_id="s1")
+    call("dismiss_defect", {"reason": "test"}, **defect, station_id="s1")
+    assert call("list_registered_defects", **door)[0]["dismissal_reason"] == "test"
+    call("unregister_defect", **defect, station_id="s1")
     call("keep_near_copies", **contribution)
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from refbank.client.calls.administration import AdministrationCalls
+from refbank.client.calls.evaluation import EvaluationCalls
 from refbank.client.calls.orphans import OrphanCalls
 from refbank.client.calls.part_types import PartTypeCalls
 from refbank.client.calls.records import RecordCalls
@@ -28,6 +29,7 @@ from refbank.storage.blobs import BlobStore
 
 
 class AsyncClient(
+    EvaluationCalls,
     RecordCalls,
     ReviewCalls,
     StationCalls,

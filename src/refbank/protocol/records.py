@@ -16,6 +16,8 @@ from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
 
+_MAX_CONCURRENT_COUNT = 64
+
 RecordId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
 BlobDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
 Label = Literal["good", "defective"]
@@ -117,6 +119,11 @@ def create_audit_record(
 def compute_next_sequence(previous: LedgerRecord | None, now: float) -> int:
     """The time orders a record after a lost one, which a recovery may bring back."""
     return max(previous.sequence + 1 if previous else 0, int(now * 1000))
+
+
+def is_near_limit(value: int, limit: int) -> bool:
+    """Return whether concurrent additions, each within `limit`, might together exceed it."""
+    return value > min(0.9 * limit, limit - _MAX_CONCURRENT_COUNT)
 
 
 def unite_records(records: Iterable[LedgerRecord]) -> list[LedgerRecord]:

@@ -59,7 +59,10 @@ from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.quality.evaluation_set import EvaluationSets
+from refbank.server.quality.gate import PromotionGate
 from refbank.server.quality.records import PartTypeRecords
+from refbank.server.quality.registrations import Registrations
 from refbank.server.rejoin.stores import open_metadata_store
 from refbank.server.rejoin.tasks import retry_until_available, run_until_first_ends
 from refbank.server.reporting import Reporter
@@ -210,6 +213,11 @@ class Node:
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
         self.records = PartTypeRecords(self.feature_level, self._rerun_gate)
+        self.evaluation_sets = EvaluationSets(self.records, self.scoring)
+        self.registrations = Registrations(
+            self.records, self.coordinator, self.keyring.first_administrator
+        )
+        self.promotion_gate = PromotionGate(self.registrations, self.scoring)
         self.removals = OrphanedRemovals(self.coordinator, self.archives, self.records.add_records)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
         self.reporter.add_problem_source(self.rollbacks.list_problems)

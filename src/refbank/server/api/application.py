@@ -30,6 +30,7 @@ from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.error_responses import create_error_response
+from refbank.server.api.evaluation import EvaluationApi
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.heads import HeadApi
 from refbank.server.api.internal import InternalApi
@@ -240,6 +241,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         VersionApi,
         PartTypeApi,
         AdministrationApi,
+        EvaluationApi,
         RecordApi,
         BackupApi,
         RestoreApi,

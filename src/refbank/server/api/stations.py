@@ -55,7 +55,7 @@ class OffsetQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     offset: Offset = 0
 
 
-def _authorize_station(request: web.Request, station_id: str) -> None:
+def authorize_station(request: web.Request, station_id: str) -> None:
     _authorize_credential(request[CREDENTIAL_KEY], station_id)
 
 
@@ -76,7 +76,7 @@ async def _find_own_contribution(
 ) -> tuple[ContributionRecord, str]:
     contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
     record, blob = await uploads.find_contribution(contribution_id)
-    _authorize_station(request, record.receipt.station_id)
+    authorize_station(request, record.receipt.station_id)
     return record, blob
 
 
@@ -134,19 +134,19 @@ class StationApi:
 
     async def list_station_reviews(self, request: web.Request) -> web.Response:
         _, uploads = await self._open_uploads(request)
-        _authorize_station(request, station_id := _get_station_id(request))
+        authorize_station(request, station_id := _get_station_id(request))
         query = parse_parameters(request.query, StationReviewQuery)
         return create_json_response(await uploads.list_reviews(station_id, query.lost_digest))
 
     async def cancel_sequence(self, request: web.Request) -> web.Response:
-        _authorize_station(request, station_id := _get_station_id(request))
+        authorize_station(request, station_id := _get_station_id(request))
         message = await read_message(request, SequenceCancellation)
         _, uploads = await self._open_uploads(request)
         await uploads.cancel_sequence(station_id, message.sequence)
         return create_json_response(message)
 
     async def record_withdrawn_approval(self, request: web.Request) -> web.Response:
-        _authorize_station(request, station_id := _get_station_id(request))
+        authorize_station(request, station_id := _get_station_id(request))
         approval = await read_message(request, Approval)
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
         await Withdrawals(archive).withdraw_batch(
@@ -189,7 +189,7 @@ class StationApi:
         return (await self._node.coordinator.find_part_type_by_id(name, report.part_type_id)).name
 
     async def send_station_report(self, request: web.Request) -> web.Response:
-        _authorize_station(request, station_id := _get_station_id(request))
+        authorize_station(request, station_id := _get_station_id(request))
         report = await read_message(request, StationReport, MAX_REPORT_BYTES)
         name = await self._find_reported_name(request, report)
         return create_json_response(await self._reports.add_report(name, station_id, report))
@@ -197,7 +197,7 @@ class StationApi:
     async def relay_station_report(self, request: web.Request) -> web.Response:
         if self._node.peers.member.group is not None:
             return await self.send_station_report(request)
-        _authorize_station(request, station_id := _get_station_id(request))
+        authorize_station(request, station_id := _get_station_id(request))
         report = await read_message(request, StationReport, MAX_REPORT_BYTES)
         token = request.headers["Authorization"].partition(" ")[2]
         item = RelayedReport(

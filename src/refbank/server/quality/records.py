@@ -2,13 +2,19 @@
 
 from __future__ import annotations
 
+import time
+from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
 
+from refbank.errors import OverloadedError
+from refbank.protocol.messages import Credential
 from refbank.protocol.records import AuditAction, LedgerRecord, create_audit_record
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.features import FeatureLevel
-from refbank.server.ingest.record_set import RecordSet
+from refbank.server.ingest.record_set import RecordSet, Update
+
+MAX_HOURLY_RECORD_COUNT = 1024
 
 
 class PartTypeRecords:
@@ -16,16 +22,41 @@ class PartTypeRecords:
         self, feature_level: FeatureLevel, rerun_gate: Callable[[str], Awaitable[None]]
     ) -> None:
         self._feature_level, self.rerun_gate = feature_level, rerun_gate
+        self._counted_hour, self._station_counts = 0.0, Counter[str]()
 
-    async def open_for_writing(self, archive: Archive, action: str) -> RecordSet:
+    async def _open_for_writing(self, archive: Archive, action: str) -> RecordSet:
         """A node of release 0.5.0 cannot merge a tail that has a record."""
         if archive.coordinator.catalog.feature_level < FEATURE_LEVEL_0_6:
             await self._feature_level.require_level(FEATURE_LEVEL_0_6, action)
         return RecordSet(archive)
 
+    def charge_station(self, caller: Credential, record_count: int) -> None:
+        """Limit the records of a station, since each is kept for good. Each node counts its own."""
+        if (hour := time.monotonic() // 3600) != self._counted_hour:
+            self._counted_hour, self._station_counts = hour, Counter()
+        if caller.role == "station":
+            if self._station_counts[caller.subject] + record_count > MAX_HOURLY_RECORD_COUNT:
+                raise OverloadedError(
+                    f"station_id={caller.subject!r} has sent {MAX_HOURLY_RECORD_COUNT} "
+                    "registrations and audit entries in an hour"
+                )
+            self._station_counts[caller.subject] += record_count
+
+    async def update_value(
+        self,
+        archive: Archive,
+        key: str,
+        decide: Callable[[dict[str, LedgerRecord]], Update | None],
+        action: str,
+    ) -> LedgerRecord | None:
+        """Like `RecordSet.update_value`. No promotion that ignores the value follows its return."""
+        record = await (await self._open_for_writing(archive, action)).update_value(key, decide)
+        await self.rerun_gate(archive.name)
+        return record
+
     async def add_records(self, archive: Archive, records: Sequence[LedgerRecord]) -> None:
         """Unite the part type's set with `records`, and return once they are confirmed."""
-        await (await self.open_for_writing(archive, "add records")).add_records(records)
+        await (await self._open_for_writing(archive, "add records")).add_records(records)
         if any(record.key for record in records):
             await self.rerun_gate(archive.name)
 

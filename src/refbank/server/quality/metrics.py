@@ -1,0 +1,152 @@
+"""Detection figures from the scores of labelled parts. No I/O."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+from fractions import Fraction
+
+import numpy as np
+from msgspec.structs import replace
+
+from refbank.errors import InvalidInputError
+from refbank.protocol.evaluation import (
+    ClassRecall,
+    EvaluationQuery,
+    EvaluationReport,
+    PartChange,
+    PartResult,
+)
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.records import StoredPart
+
+
+def compute_threshold_rank(good_count: int, false_reject_rate: float) -> int:
+    """Return k such that the threshold is the k-th largest score of the good parts.
+
+    This is the rule of a station's calibration, except that too few parts give their maximum.
+    """
+    return max(1, math.floor(Fraction(str(false_reject_rate)) * (good_count + 1)))
+
+
+def compute_threshold(good_scores: Sequence[float], false_reject_rate: float) -> float:
+    return sorted(good_scores)[-compute_threshold_rank(len(good_scores), false_reject_rate)]
+
+
+def compute_auroc(good_scores: Sequence[float], defective_scores: Sequence[float]) -> float:
+    """Return the share of (good, defective) pairs in the right order. A tie counts as half."""
+    ordered = np.sort(good_scores)
+    lower_counts = ordered.searchsorted(defective_scores, "left")
+    counts = lower_counts + ordered.searchsorted(defective_scores, "right")
+    return float(counts.sum() / (2 * len(good_scores) * len(defective_scores)))
+
+
+def check_evaluation_set(name: str, parts: Sequence[StoredPart], query: EvaluationQuery) -> None:
+    if not parts:
+        raise InvalidInputError(
+            f"the evaluation set of part_type={name!r} is empty; add parts with "
+            "add_evaluation_part or `refbank evaluation-set add`"
+        )
+    if query.threshold is None and not any(part.label == "good" for part in parts):
+        raise InvalidInputError(
+            f"the evaluation set of part_type={name!r} has no good part, so false_reject_rate "
+            "gives no threshold; add good parts, or pass threshold"
+        )
+
+
+def _list_class_recalls(defective: Sequence[PartResult]) -> list[ClassRecall]:
+    outcomes = defaultdict(list)
+    for part in sorted(
+        defective, key=lambda part: (not part.defect_class, part.defect_class or "")
+    ):
+        outcomes[part.defect_class].append(part.is_rejected)
+    return [
+        ClassRecall(
+            defect_class=name,
+            part_count=len(flags),
+            detected_count=sum(flags),
+            recall=sum(flags) / len(flags),
+        )
+        for name, flags in outcomes.items()
+    ]
+
+
+def _list_notes(good_scores: Sequence[float], target_rate: float | None) -> list[str]:
+    notes = []
+    if target_rate is not None:
+        required_count = math.ceil(1 / Fraction(str(target_rate))) - 1
+        if len(good_scores) < required_count:
+            notes.append(
+                f"false_reject_rate={target_rate} needs {required_count} good parts, but the set "
+                f"has {len(good_scores)}; the threshold is their highest score, which about "
+                f"{1 / (len(good_scores) + 1):.1%} of new good parts exceed"
+            )
+    if zero_count := good_scores.count(0.0):
+        notes.append(
+            f"{zero_count} good parts score 0, so they are in the bank and the figures are too "
+            "optimistic; remove approved parts from the set"
+        )
+    return notes
+
+
+def create_report(
+    manifest: Manifest, parts: Sequence[StoredPart], scores: Sequence[float], query: EvaluationQuery
+) -> EvaluationReport:
+    """`parts` have passed `check_evaluation_set`."""
+    pairs = list(zip(parts, scores, strict=True))
+    good_scores = [score for part, score in pairs if part.label == "good"]
+    threshold, target_rate = query.threshold, None
+    if threshold is None:
+        target_rate = query.false_reject_rate
+        threshold = compute_threshold(good_scores, target_rate)
+    results = [
+        PartResult(
+            part_id=part.part_id,
+            label=part.label,
+            defect_class=part.defect_class,
+            score=score,
+            is_rejected=score > threshold,
+        )
+        for part, score in pairs
+    ]
+    defective = [part for part in results if part.label == "defective"]
+    missed_ids = [part.part_id for part in defective if not part.is_rejected]
+    rejected_ids = [part.part_id for part in results if part.label == "good" and part.is_rejected]
+    detected_count, has_both = len(defective) - len(missed_ids), good_scores and defective
+    return EvaluationReport(
+        part_type=manifest.part_type,
+        version=manifest.version,
+        digest=manifest.digest,
+        auroc=compute_auroc(good_scores, [part.score for part in defective]) if has_both else None,
+        threshold=threshold,
+        target_false_reject_rate=target_rate,
+        good_count=len(good_scores),
+        false_reject_count=len(rejected_ids),
+        false_reject_rate=len(rejected_ids) / len(good_scores) if good_scores else None,
+        defective_count=len(defective),
+        detected_count=detected_count,
+        recall=detected_count / len(defective) if defective else None,
+        classes=_list_class_recalls(defective),
+        missed_part_ids=missed_ids,
+        false_reject_part_ids=rejected_ids,
+        parts=results,
+        notes=_list_notes(good_scores, target_rate),
+    )
+
+
+def compare_reports(report: EvaluationReport, baseline: EvaluationReport) -> EvaluationReport:
+    """Return `report` with its differences from `baseline`, which has the same parts."""
+    changes = [
+        PartChange(
+            part_id=part.part_id,
+            label=part.label,
+            defect_class=part.defect_class,
+            baseline_score=earlier.score,
+            score=part.score,
+            is_rejected=part.is_rejected,
+        )
+        for part, earlier in zip(report.parts, baseline.parts, strict=True)
+        if part.is_rejected != earlier.is_rejected
+    ]
+    return replace(report, baseline=baseline, changed_parts=changes)

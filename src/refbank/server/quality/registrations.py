@@ -1,0 +1,187 @@
+"""The known defects that stations have registered for the whole fleet."""
+
+from __future__ import annotations
+
+import asyncio
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.protocol import evaluation
+from refbank.protocol.evaluation import DefectThreshold, RegisteredDefect
+from refbank.protocol.messages import Credential
+from refbank.protocol.records import (
+    LedgerRecord,
+    StoredDefect,
+    StoredThreshold,
+    create_audit_record,
+    create_record,
+    is_near_limit,
+)
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster.administration import list_credentials
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ingest.record_set import Update
+from refbank.server.quality.records import PartTypeRecords
+from refbank.vectors import Vectors, compute_vectors_digest
+
+
+def format_defect_key(station_id: str, defect_id: str) -> str:
+    return f"defect/{station_id}/{defect_id}"
+
+
+def _format_threshold_key(station_id: str) -> str:
+    return f"threshold/{station_id}"
+
+
+def _get_defect(latest: Mapping[str, LedgerRecord], key: str) -> StoredDefect | None:
+    value = latest[key].value if key in latest else None
+    return value if isinstance(value, StoredDefect) else None
+
+
+class Registrations:
+    def __init__(
+        self,
+        records: PartTypeRecords,
+        coordinator: Coordinator,
+        first_administrator: Credential | None,
+    ) -> None:
+        self._first_administrator = first_administrator
+        self._records, self._coordinator = records, coordinator
+        # The credentials, as of the last revocation that this node has seen.
+        self._known_ids = self._revoked_ids = frozenset[str]()
+        self._revoked_subjects = frozenset[str]()  # stations without any valid credential
+
+    # Changes
+
+    async def renew_threshold(
+        self, archive: Archive, station_id: str, message: DefectThreshold, caller: Credential
+    ) -> None:
+        key = _format_threshold_key(station_id)
+        value = StoredThreshold(
+            station_id=station_id,
+            threshold=message.threshold,
+            threshold_cap=message.threshold_cap,
+            credential_id=caller.credential_id,
+        )
+
+        def decide(latest: dict[str, LedgerRecord]) -> Update | None:
+            if key in latest and latest[key].value == value:
+                return None
+            return Update(replace(create_record(caller.subject), value=value))
+
+        await self._records.update_value(archive, key, decide, "register a defect")
+
+    async def register_defect(
+        self, archive: Archive, station_id: str, defect_id: str, patches: Vectors, author: str
+    ) -> None:
+        """Other patches replace the registered ones. The same ones stay dismissed."""
+        key, digest = format_defect_key(station_id, defect_id), compute_vectors_digest(patches)
+        defect = StoredDefect(
+            station_id=station_id, defect_id=defect_id, patch_count=len(patches), digest=digest
+        )
+
+        def decide(latest: dict[str, LedgerRecord]) -> Update | None:
+            if (stored := _get_defect(latest, key)) is not None and stored.digest == digest:
+                return None
+            if _format_threshold_key(station_id) not in latest:
+                raise ConflictError(f"station_id={station_id!r} must first send its threshold")
+            others = [item for k in latest.keys() - {key} if (item := _get_defect(latest, k))]
+            own_count = 1 + sum(item.station_id == station_id for item in others)
+            count = 1 + sum(not item.is_dismissed for item in others)
+            limits = [
+                (f"station_id={station_id!r}", own_count, evaluation.MAX_STATION_DEFECT_COUNT),
+                (f"part_type={archive.name!r}", count, evaluation.MAX_PART_TYPE_DEFECT_COUNT),
+            ]
+            for subject, new_count, max_count in limits:
+                if new_count > max_count:
+                    raise InvalidInputError(
+                        f"cannot register defect_id={defect_id!r}: {subject} has reached the limit "
+                        f"of {max_count} registered defects; see `refbank defects list`"
+                    )
+            is_near = any(is_near_limit(new_count, limit) for _, new_count, limit in limits)
+            return Update(replace(create_record(author), value=defect), patches, is_near)
+
+        await self._records.update_value(archive, key, decide, "register a defect")
+
+    async def unregister_defect(
+        self, archive: Archive, station_id: str, defect_id: str, author: str
+    ) -> None:
+        """An unknown defect is no error. The station sends the audit entry of its decision."""
+        key = format_defect_key(station_id, defect_id)
+
+        def decide(latest: dict[str, LedgerRecord]) -> Update | None:
+            return Update(create_record(author)) if _get_defect(latest, key) else None
+
+        await self._records.update_value(archive, key, decide, "unregister a defect")
+
+    async def dismiss_defect(
+        self, archive: Archive, station_id: str, defect_id: str, author: str, reason: str
+    ) -> None:
+        key = format_defect_key(station_id, defect_id)
+
+        def decide(latest: dict[str, LedgerRecord]) -> Update | None:
+            if (defect := _get_defect(latest, key)) is None:
+                raise NotFoundError(
+                    f"station_id={station_id!r} has registered no defect_id={defect_id!r} for "
+                    f"part_type={archive.name!r}"
+                )
+            if defect.is_dismissed:
+                return None
+            description = f"defect_id={defect_id} of station_id={station_id}"
+            record = create_audit_record(
+                "dismissal", author=author, reason=reason, description=description
+            )
+            return Update(replace(record, value=replace(defect, is_dismissed=True)))
+
+        await self._records.update_value(archive, key, decide, "dismiss a defect")
+
+    # Queries
+
+    async def _update_credentials(self) -> None:
+        """Read the credentials only after a revocation."""
+        if (revoked_ids := frozenset(self._coordinator.catalog.revoked_ids)) != self._revoked_ids:
+            listed = await list_credentials(self._coordinator, self._first_administrator)
+            stations = [item for item in listed if item.role == "station"]
+            subjects = {item.subject for item in stations}
+            subjects -= {item.subject for item in stations if not item.revoked}
+            self._known_ids = frozenset(item.credential_id for item in listed)
+            self._revoked_ids, self._revoked_subjects = revoked_ids, frozenset(subjects)
+
+    def _is_revoked(self, threshold: StoredThreshold) -> bool:
+        """A station that has replaced its credential, even since the last read, is not revoked."""
+        is_issued_later = threshold.credential_id not in self._known_ids
+        return threshold.station_id in self._revoked_subjects and not is_issued_later
+
+    async def list_defects(
+        self, latest: Mapping[str, LedgerRecord], station_id: str | None = None
+    ) -> list[RegisteredDefect]:
+        """Return the defects of one station or of all, ordered by their IDs."""
+        prefix = "defect/" if station_id is None else format_defect_key(station_id, "")
+        if not (defect_keys := [key for key in latest if key.startswith(prefix)]):
+            return []
+        await self._update_credentials()
+
+        def create_message(record: LedgerRecord) -> RegisteredDefect | None:
+            if not isinstance(defect := record.value, StoredDefect):
+                return None
+            renewal = latest.get(_format_threshold_key(defect.station_id))
+            if renewal is None or not isinstance(threshold := renewal.value, StoredThreshold):
+                return None  # A recovery has lost it, so the station registers again.
+            return RegisteredDefect(
+                station_id=defect.station_id,
+                defect_id=defect.defect_id,
+                patch_count=defect.patch_count,
+                digest=defect.digest,
+                threshold=threshold.threshold,
+                threshold_cap=threshold.threshold_cap,
+                credential_id=threshold.credential_id,
+                updated_at=record.created_at,
+                is_revoked=self._is_revoked(threshold),
+                dismissed_by=record.author if defect.is_dismissed else None,
+                dismissal_reason=record.reason if defect.is_dismissed else None,
+            )
+
+        messages = (create_message(latest[key]) for key in sorted(defect_keys))
+        return await asyncio.to_thread(lambda: list(filter(None, messages)))

@@ -1,0 +1,120 @@
+"""Scores stored patches on one version, behind the live parts of the nodes that hold it."""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from refbank.banks.contributions import read_contribution
+from refbank.concurrency import gather_or_cancel, retry_with_backoff
+from refbank.errors import OverloadedError, UnavailableError
+from refbank.protocol.call_options import CallOptions
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Credential
+from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.server.archive.archive import Archive
+from refbank.server.scoring.service import ScoringService
+from refbank.vectors import Distances, VectorIds, Vectors
+
+_OPTIONS = CallOptions(
+    "background", caller=Credential(credential_id="evaluation", role="node", subject="evaluation")
+)
+_REQUEST_PATCH_COUNT = 4096
+_CONCURRENT_REQUEST_COUNT = 4
+_RETRY_DELAY_SECONDS = 0.3
+
+
+class PartScore(NamedTuple):
+    score: float
+    farthest_patch: Vectors  # one row
+
+
+async def read_patches(archive: Archive, blobs: Sequence[str]) -> list[Vectors]:
+    await archive.fetcher.fetch_blobs(blobs)
+    return await archive.fetcher.read_locally(
+        lambda: [np.ascontiguousarray(read_contribution(archive.store.blobs, b)) for b in blobs]
+    )
+
+
+class VersionScorer:
+    """Its methods raise UnavailableError if one request fails for `retry_seconds`."""
+
+    def __init__(
+        self,
+        scoring: ScoringService,
+        archive: Archive,
+        manifest: Manifest,
+        *,
+        retry_seconds: float,
+        without_removed_rows: bool = False,
+    ) -> None:
+        self._scoring, self._archive, self._manifest = scoring, archive, manifest
+        self._retry_seconds, self._without_removed_rows = retry_seconds, without_removed_rows
+
+    async def _score_patches(self, patches: Vectors, top_count: int | None) -> ScoreResult:
+        manifest, part_type = self._manifest, self._archive.part_type
+        if manifest.row_count == 0:
+            distances, vector_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
+            return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
+        query = ScoreQuery(
+            version=manifest.version,
+            top_count=top_count,
+            extractor_id=part_type.extractor_id,
+            part_type_id=part_type.part_type_id,
+            without_removed_rows=self._without_removed_rows,
+        )
+        deadline = time.monotonic() + self._retry_seconds
+
+        async def request_scores() -> ScoreResult:
+            try:
+                return await self._scoring.score_bank(part_type, query, patches, None, _OPTIONS)
+            except OverloadedError:
+                raise
+            except UnavailableError:  # No replica holds that version.
+                pass
+            return await self._scoring.score_old_version(part_type, query, patches, None, _OPTIONS)
+
+        def select_delay(error: Exception, _: float) -> float:
+            if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
+                raise error
+            return _RETRY_DELAY_SECONDS
+
+        return (await retry_with_backoff(request_scores, select_delay)).finalize(top_count)
+
+    async def compute_distances(self, patches: Vectors) -> tuple[Distances, VectorIds]:
+        """Return each patch's distance, rounded as in a verdict, and its nearest row."""
+        distances, vector_ids = np.empty(len(patches)), np.empty(len(patches), np.int64)
+
+        async def score_range(index: int) -> None:
+            rows = slice(index * _REQUEST_PATCH_COUNT, (index + 1) * _REQUEST_PATCH_COUNT)
+            result = await self._score_patches(patches[rows], None)
+            distances[rows], vector_ids[rows] = result.distances, result.vector_ids
+
+        await _run_concurrently(score_range, -(-len(patches) // _REQUEST_PATCH_COUNT))
+        return distances, vector_ids
+
+    async def score_parts(
+        self, blobs: Sequence[str], store_score: Callable[[str, PartScore], object]
+    ) -> None:
+        """Call `store_score` for each blob, which holds the patches of one part."""
+
+        async def score_part(index: int) -> None:
+            (patches,) = await read_patches(self._archive, [blobs[index]])
+            distances = (await self._score_patches(patches, 1)).distances
+            farthest = int(np.nanargmax(distances))
+            store_score(blobs[index], PartScore(float(distances[farthest]), patches[[farthest]]))
+
+        await _run_concurrently(score_part, len(blobs))
+
+
+async def _run_concurrently(function: Callable[[int], Awaitable[None]], count: int) -> None:
+    remaining = iter(range(count))
+
+    async def run_remaining() -> None:
+        for index in remaining:
+            await function(index)
+
+    await gather_or_cancel(run_remaining() for _ in range(min(count, _CONCURRENT_REQUEST_COUNT)))

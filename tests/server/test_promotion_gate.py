@@ -1,0 +1,273 @@
+"""The gate on real versions and records. A brute-force scan stands in for the scoring nodes."""
+
+import functools
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import msgspec
+import numpy as np
+import pytest
+
+from refbank.banks.export import read_row_ids, read_vectors
+from refbank.banks.merging import build_draft
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol import evaluation
+from refbank.protocol.evaluation import (
+    DefectThreshold,
+    EvaluationPartQuery,
+    EvaluationQuery,
+    PartRemovalQuery,
+)
+from refbank.protocol.ledger import ContributionQuery
+from refbank.protocol.messages import Credential
+from refbank.protocol.scores import ScoreResult
+from refbank.server.cluster import keys
+from refbank.server.ingest.record_set import RecordSet
+from refbank.server.quality.evaluation_set import EvaluationSets
+from refbank.server.quality.gate import PromotionGate
+from refbank.server.quality.records import PartTypeRecords
+from refbank.server.quality.registrations import Registrations
+from refbank.server.review.ledger_view import LedgerView, read_tail
+
+CAP, THRESHOLD = 10.5, 10.0
+STATION = Credential(credential_id="first", role="station", subject="line-1")
+
+
+def create_points(*distances, axis=0):
+    """Return one row for each distance from the origin, each on another axis."""
+    rows = np.zeros((len(distances), 16), np.float32)
+    rows[np.arange(len(distances)), axis + np.arange(len(distances))] = distances
+    return rows
+
+
+class Plant:
+    def __init__(self, node):
+        self.node, self.archive, self._sequence = node, node.archive, 0
+        self.scored_patch_count, self.knows_removals = 0, True
+        records = PartTypeRecords(None, AsyncMock())
+        self.registrations = Registrations(records, node.coordinator, None)
+        scoring = SimpleNamespace(score_bank=self._score_bank)
+        self.sets = EvaluationSets(records, scoring)
+        self.gate = PromotionGate(self.registrations, scoring)
+        node.create_services = functools.partial(self._create_services, node.create_services)
+
+    def _create_services(self, create_services):
+        async def run_function(_, function_name, directory, *arguments, **options):
+            if function_name.endswith(":build_draft"):
+                return build_draft(directory, *arguments, **options)
+            return [1] * len(arguments[-1])  # the costs of retractions
+
+        services = create_services()
+        services.tree_runner.run_tree.return_value = []
+        services.workers.run_function = run_function
+        return services
+
+    async def _score_bank(self, _, query, patches, excluded_ids, options):
+        manifest, store = await self.archive.find_manifest(query.version), self.archive.store
+        ids = read_row_ids(store, manifest)
+        if query.without_removed_rows and self.knows_removals:
+            ids = LedgerView(self.archive, await read_tail(self.archive)).select_live_ids(ids)
+        matrix = np.linalg.norm(patches[:, None] - read_vectors(store, ids).astype(float), axis=2)
+        self.scored_patch_count += len(patches)
+        return ScoreResult(manifest.version, manifest.digest, matrix.min(1), ids[matrix.argmin(1)])
+
+    async def submit_rows(self, rows, station_id="line-2"):
+        self._sequence += 1
+        query = ContributionQuery(station_id=station_id, sequence=self._sequence, skip_review=True)
+        return await self.node.ingest.submit_contribution(query, rows)
+
+    async def publish_rows(self, rows):
+        await self.submit_rows(rows)
+        return await self.node.publish_version()
+
+    async def register_defect(self, defect_id, patches, caller=STATION, cap=CAP):
+        message = DefectThreshold(threshold=THRESHOLD, threshold_cap=cap)
+        await self.registrations.renew_threshold(self.archive, caller.subject, message, caller)
+        await self.registrations.register_defect(
+            self.archive, caller.subject, defect_id, patches, caller.subject
+        )
+
+    async def add_part(self, part_id, label, patches):
+        query = EvaluationPartQuery(part_id=part_id, label=label)
+        await self.sets.add_part(self.archive, query, patches, "ada")
+
+    async def list_blocking_ids(self, stable, candidate):
+        blocks = await self.gate.find_blocking_defects(self.archive, stable, candidate)
+        return [item.defect_id for item in blocks]
+
+    async def store_credentials(self, *credentials):
+        puts = {keys.CREDENTIALS + c.credential_id: msgspec.json.encode(c) for c in credentials}
+        puts |= {keys.REVOCATIONS + c.credential_id: b"true" for c in credentials if c.revoked}
+        await self.node.coordinator.transact(puts=puts | {keys.CATALOG_CHANGED: b"1"})
+        await self.node.coordinator.refresh_catalog()
+
+
+@pytest.fixture
+def plant(nodes):
+    return Plant(nodes[0])
+
+
+async def test_the_gate_names_a_covered_defect_and_all_that_covers_it(plant):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40, 30)
+    assert not await plant.gate.has_registrations(plant.archive)
+    await plant.register_defect("crack", crack)
+    await plant.register_defect("dent", create_points(40, axis=5))
+    assert await plant.gate.has_registrations(plant.archive)
+    await plant.submit_rows(create_points(3, axis=9), "healthy")
+    first, copy = await plant.submit_rows(crack), await plant.submit_rows(crack + 0.1, "line-3")
+    candidate = await plant.node.publish_version()
+    (block,) = await plant.gate.find_blocking_defects(plant.archive, stable, candidate)
+    assert (block.station_id, block.defect_id) == ("line-1", "crack")
+    assert block.contribution_ids == (first.contribution_id, copy.contribution_id)
+    assert block.contributing_station_ids == ("line-2", "line-3")
+
+
+async def test_a_defect_passes_only_once_its_last_patch_is_covered(plant):
+    crack, versions = create_points(40, 30, 20), [await plant.publish_rows(create_points(0))]
+    await plant.register_defect("crack", crack)
+    for index in range(3):
+        versions.append(await plant.publish_rows(crack[index : index + 1]))
+        expected = ["crack"] if index == 2 else []
+        assert await plant.list_blocking_ids(versions[-2], versions[-1]) == expected
+        assert await plant.list_blocking_ids(versions[0], versions[-1]) == expected
+
+
+@pytest.mark.parametrize(
+    ("stable_score", "candidate_score", "is_blocked"),
+    [
+        (40, 10.75, False),
+        (40, CAP, True),
+        (10.25, 10.125, False),  # The cap cannot protect it, but the threshold does.
+        (10.25, THRESHOLD, True),
+        (THRESHOLD, 1, False),
+    ],
+)
+async def test_a_defect_is_judged_under_its_cap(plant, stable_score, candidate_score, is_blocked):
+    stable = await plant.publish_rows(create_points(0))
+    await plant.register_defect("crack", create_points(stable_score))
+    candidate = await plant.publish_rows(create_points(stable_score - candidate_score))
+    assert await plant.list_blocking_ids(stable, candidate) == ["crack"] * is_blocked
+
+
+async def test_a_renewed_cap_applies_to_a_known_pair_of_versions(plant):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
+    await plant.register_defect("crack", crack)
+    candidate = await plant.publish_rows(create_points(25))
+    assert await plant.list_blocking_ids(stable, candidate) == []
+    await plant.register_defect("crack", crack, cap=20)
+    assert await plant.list_blocking_ids(stable, candidate) == ["crack"]
+
+
+async def test_healthy_versions_need_no_search_of_the_bank_after_the_first(plant, create_rows):
+    stable = await plant.publish_rows(create_points(0))
+    for index in range(5):
+        await plant.register_defect(f"crack-{index}", create_points(40, 30, 20, axis=index))
+    for seed in range(3):
+        candidate = await plant.publish_rows(create_rows(20, seed))
+        assert await plant.list_blocking_ids(stable, candidate) == []
+        stable = candidate
+    assert plant.scored_patch_count == 5
+
+
+async def test_stable_is_judged_without_its_removed_rows(plant):
+    crack = create_points(40)
+    await plant.submit_rows(create_points(0))
+    mistake = await plant.submit_rows(crack)
+    stable = await plant.node.publish_version()
+    await plant.register_defect("crack", crack)
+    candidate = await plant.publish_rows(crack + 0.1)
+    assert await plant.list_blocking_ids(stable, candidate) == []
+    await plant.node.retract_contribution(mistake)
+    assert await plant.list_blocking_ids(stable, candidate) == ["crack"]
+    plant.knows_removals = False
+    plant.gate = PromotionGate(plant.registrations, SimpleNamespace(score_bank=plant._score_bank))
+    with pytest.raises(UnavailableError, match="lacks the newest removals"):
+        await plant.list_blocking_ids(stable, candidate)
+
+
+async def test_the_version_without_the_retracted_cover_passes(plant):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
+    await plant.register_defect("crack", crack)
+    mistake = await plant.submit_rows(crack)
+    blocked = await plant.node.publish_version()
+    await plant.node.retract_contribution(mistake)
+    repaired = await plant.publish_rows(create_points(1))
+    assert await plant.list_blocking_ids(stable, blocked) == ["crack"]
+    assert await plant.list_blocking_ids(stable, repaired) == []
+
+
+@pytest.mark.parametrize("ending", ["dismissal", "removal", "revocation"])
+async def test_a_registration_ends(plant, ending):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
+    await plant.register_defect("crack", crack)
+    candidate, arguments = await plant.publish_rows(crack), (plant.archive, "line-1", "crack")
+    assert await plant.list_blocking_ids(stable, candidate) == ["crack"]
+    if ending == "dismissal":
+        await plant.registrations.dismiss_defect(*arguments, "ada", "a good part")
+        await plant.register_defect("crack", crack)  # The station's repetition does not undo it.
+    elif ending == "removal":
+        await plant.registrations.unregister_defect(*arguments, "line-1")
+    else:
+        await plant.store_credentials(msgspec.structs.replace(STATION, revoked=True))
+    assert await plant.list_blocking_ids(stable, candidate) == []
+    assert not await plant.gate.has_registrations(plant.archive)
+
+
+async def test_a_station_that_replaces_its_credential_keeps_its_registrations(plant):
+    await plant.register_defect("crack", create_points(40))
+    revoked = msgspec.structs.replace(STATION, revoked=True)
+    second = msgspec.structs.replace(STATION, credential_id="second")
+    await plant.store_credentials(revoked, second)
+    assert await plant.gate.has_registrations(plant.archive)
+    await plant.store_credentials(msgspec.structs.replace(second, revoked=True))
+    assert not await plant.gate.has_registrations(plant.archive)
+    third = msgspec.structs.replace(STATION, credential_id="third")
+    await plant.register_defect("crack", create_points(40), third)
+    assert await plant.gate.has_registrations(plant.archive)
+
+
+async def test_registrations_and_the_set_are_refused_beyond_their_limits(plant, monkeypatch):
+    monkeypatch.setattr(evaluation, "MAX_STATION_DEFECT_COUNT", 2)
+    monkeypatch.setattr(evaluation, "MAX_PART_TYPE_DEFECT_COUNT", 3)
+    monkeypatch.setattr(evaluation, "MAX_EVALUATION_PART_COUNT", 2)
+    monkeypatch.setattr(evaluation, "MAX_EVALUATION_SET_BYTES", 3 * 64)
+    other, patches = msgspec.structs.replace(STATION, subject="line-2"), create_points(40)
+    for defect_id, caller in (("a", STATION), ("b", STATION), ("a", other)):
+        await plant.register_defect(defect_id, patches, caller)
+    with pytest.raises(InvalidInputError, match="station_id='line-1' has reached the limit of 2"):
+        await plant.register_defect("c", patches)
+    with pytest.raises(InvalidInputError, match="part_type='p' has reached the limit of 3"):
+        await plant.register_defect("b", patches, other)
+    await plant.add_part("a", "good", patches)
+    with pytest.raises(InvalidInputError, match="2 parts and 256 bytes"):
+        await plant.add_part("b", "good", create_points(1, 2, 3))
+    await plant.add_part("b", "good", patches)
+    with pytest.raises(InvalidInputError, match="3 parts and 192 bytes"):
+        await plant.add_part("c", "good", patches)
+    await plant.sets.remove_part(plant.archive, PartRemovalQuery(part_id="a"), "ada")
+    await plant.add_part("c", "good", patches)
+    assert len(await RecordSet(plant.archive).read_latest()) == 8
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_the_gate_blocks_the_parts_that_an_evaluation_would_newly_miss(plant, seed):
+    random = np.random.default_rng(seed)
+
+    def draw_rows(count, scale=1.0):
+        return (scale * random.standard_normal((count, 16))).astype(np.float32)
+
+    stable = await plant.publish_rows(draw_rows(30))
+    defective = [draw_rows(2, random.uniform(1, 1.8)) for _ in range(12)]
+    for index, patches in enumerate(defective):
+        await plant.add_part(f"defective-{index}", "defective", patches)
+    assert not await plant.gate.has_registrations(plant.archive)  # It has no threshold yet.
+    for index in range(6):
+        await plant.add_part(f"good-{index}", "good", draw_rows(2))
+    candidate = await plant.publish_rows(np.concatenate([draw_rows(300), *defective[:seed]]))
+    report = await plant.sets.evaluate_version(
+        plant.archive, EvaluationQuery(baseline_version=stable.version)
+    )
+    assert report.threshold < report.baseline.threshold
+    expected = set(report.missed_part_ids) - set(report.baseline.missed_part_ids)
+    assert set(await plant.list_blocking_ids(stable, candidate)) == expected
+    assert expected or seed < 4

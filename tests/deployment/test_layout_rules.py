@@ -66,6 +66,14 @@ def test_a_removal_keeps_the_redundancy_that_the_cluster_can_have():
 
 
 def test_a_part_type_is_placed_on_a_redundant_group():
-    assert choose_group(list_members("bbbaa"), {"b": 100}) == "b"
-    assert choose_group(list_members("bbbaaa"), {"b": 100}) == "a"
-    assert choose_group(list_members("ba"), {"a": 100}) == "b"
+    assert choose_group(list_members("bbbaa"), {"b": 100}, {}) == "b"
+    assert choose_group(list_members("bbbaaa"), {"b": 100}, {}) == "a"
+    assert choose_group(list_members("ba"), {"a": 100}, {}) == "b"
+
+
+def test_a_part_type_is_placed_on_a_group_with_free_space():
+    members = list_members("aaabbb")
+    assert choose_group(members, {"a": 1, "b": 100}, {"a": 0, "b": 10}) == "b"
+    assert choose_group(members, {"a": 10, "b": 100}, {"a": 5, "b": 1000}) == "b"
+    assert choose_group(members, {"b": 100}, {"a": 0}) == "b"
+    assert choose_group(list_members("aaab"), {}, {"a": 0, "b": 10}) == "b"

@@ -80,6 +80,9 @@ def create_part_type(
     shard_count: Annotated[
         int | None, typer.Option(help="Number of shards.", show_default="from the capacity")
     ] = None,
+    group: Annotated[
+        str | None, typer.Option(help="Its storage group.", show_default="one with free space")
+    ] = None,
     part_type_id: Annotated[
         str | None, typer.Option(help="Its ID, if a restore or a recovery has lost the part type.")
     ] = None,
@@ -95,6 +98,7 @@ def create_part_type(
             extractor_id=extractor_id,
             epsilon=epsilon,
             shard_count=shard_count,
+            group=group,
             is_restored=part_type_id is not None,
             restored_id=part_type_id,
         )

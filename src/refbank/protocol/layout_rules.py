@@ -76,10 +76,19 @@ def check_removal(members: Sequence[Member], removed: Member, *, is_group_used: 
             )
 
 
-def choose_group(members: Sequence[Member], used_bytes: Mapping[str, int]) -> str:
-    """Return the least used group for a new part type, among the redundant ones if any is."""
-    sizes = count_group_nodes(members)
-    return min(
-        sizes,
-        key=lambda name: (sizes[name] < MIN_REDUNDANT_NODE_COUNT, used_bytes.get(name, 0), name),
-    )
+def choose_group(
+    members: Sequence[Member], used_bytes: Mapping[str, int], free_bytes: Mapping[str, int]
+) -> str:
+    """Return the group for a new part type: one with free space, and a redundant one if any is.
+
+    Among those, it has the least `used_bytes` (at full capacity) for each of its `free_bytes`. A
+    group that `free_bytes` omits counts like the emptiest one.
+    """
+    sizes, default_bytes = count_group_nodes(members), max([1, *free_bytes.values()])
+
+    def compute_rank(name: str) -> tuple[bool, bool, float, int, str]:
+        free = free_bytes.get(name, default_bytes)
+        is_small = sizes[name] < MIN_REDUNDANT_NODE_COUNT
+        return not free, is_small, used_bytes.get(name, 0) / max(free, 1), -free, name
+
+    return min(sizes, key=compute_rank)

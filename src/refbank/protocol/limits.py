@@ -11,6 +11,7 @@ MAX_SCORE_PATCH_COUNT = 2**18
 MAX_JSON_BYTES = 2**20
 MAX_CAPACITY = 50_000_000
 MAX_CREDENTIAL_PART_TYPE_COUNT = 64  # The token lists them, and must fit in an HTTP header.
+MAX_PART_TYPE_COUNT = 5000  # of a cluster, with the retired ones; see journal/many-part-types.md
 MAX_VOTER_COUNT = 7
 MAX_SHARD_COUNT = 256
 MAX_SEQUENCE = 2**63 - 1

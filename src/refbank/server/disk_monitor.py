@@ -12,7 +12,7 @@ from typing import TypeVar
 
 from refbank.errors import UnavailableError
 from refbank.server.cluster.delays import DelayMonitor
-from refbank.storage.disk_reserve import has_upload_space, update_ballast
+from refbank.storage.disk_reserve import measure_upload_space, update_ballast
 from refbank.system.files import write_file_atomically
 
 T = TypeVar("T")
@@ -24,6 +24,7 @@ _STALL_SECONDS = 8.0  # new work then goes to other nodes
 # A merge is abandoned much later: its own large writes can delay the probe.
 _ABANDON_SECONDS = 45.0
 _POLL_SECONDS = 1.0
+_SPACE_BIT_COUNT = 3  # significant bits of the reported free space
 _DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EIO)
 
 
@@ -33,7 +34,12 @@ class DiskMonitor:
         self._probe_started_at = math.inf  # while no probe is running
         self._failed_at = -math.inf
         self._delay = DelayMonitor(sample_count=2)
-        self.has_upload_space = True  # as of the last probe
+        # As of the last probe. It is rounded, so that the node's state seldom changes.
+        self.upload_space_bytes: int | None = None
+
+    @property
+    def has_upload_space(self) -> bool:
+        return self.upload_space_bytes != 0
 
     @property
     def _stalled_seconds(self) -> float:
@@ -58,7 +64,9 @@ class DiskMonitor:
 
     def _write_probe(self) -> None:
         update_ballast(self._probe_path.parent)
-        self.has_upload_space = has_upload_space(self._probe_path.parent)
+        free_bytes = measure_upload_space(self._probe_path.parent)
+        shift = max(free_bytes.bit_length() - _SPACE_BIT_COUNT, 0)
+        self.upload_space_bytes = free_bytes >> shift << shift
         write_file_atomically(self._probe_path, b"probe\n")
 
     async def probe_disk(self) -> None:

@@ -32,8 +32,10 @@ def _describe_shortage(directory: Path, byte_count: int, reserve: tuple[float, i
     )
 
 
-def has_upload_space(directory: Path) -> bool:
-    return _describe_shortage(directory, 0, _UPLOAD_RESERVE) is None
+def measure_upload_space(directory: Path) -> int:
+    """Return the free bytes above the reserve that uploads leave."""
+    usage = shutil.disk_usage(directory)
+    return max(int(usage.free - min(_UPLOAD_RESERVE[0] * usage.total, _UPLOAD_RESERVE[1])), 0)
 
 
 def update_ballast(directory: Path) -> None:

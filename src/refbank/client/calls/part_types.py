@@ -18,7 +18,7 @@ from refbank.protocol.messages import (
     DEFAULT_EPSILON,
     CapacityRequest,
     PartType,
-    PartTypeRequest,
+    PartTypeCreation,
     PartTypeSettings,
     Tombstone,
 )
@@ -57,23 +57,27 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         extractor_id: str | None = None,
         epsilon: float = DEFAULT_EPSILON,
         shard_count: int | None = None,
+        group: str | None = None,
         is_restored: bool = False,
         restored_id: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> PartType:
         """Create the part type, or return it if it exists with the same parameters.
 
+        `group` names its storage group; the default is one with free space.
+
         The name of a deleted part type gets a new `part_type_id`, and continues its version
         numbers. With `is_restored`, the name and `restored_id` come from a backup, and the name
         may differ from another only by case.
         """
         message = create_message(
-            PartTypeRequest,
+            PartTypeCreation,
             dimension=dimension,
             capacity=capacity,
             extractor_id=extractor_id,
             epsilon=epsilon,
             shard_count=shard_count,
+            group=group,
         )
         query = {"is_restored": int(is_restored), "restored_id": restored_id}
         return await self._request_change(

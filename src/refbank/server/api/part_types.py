@@ -11,7 +11,7 @@ from refbank.protocol.messages import (
     GROUP_URLS_HEADER,
     CapacityRequest,
     PartType,
-    PartTypeRequest,
+    PartTypeCreation,
     PartTypeSettings,
     Tombstone,
 )
@@ -117,7 +117,7 @@ class PartTypeApi:
             request.match_info["part_type"],
             parse_parameters(request.query, CreationQuery),
         )
-        message = await read_message(request, PartTypeRequest)
+        message = await read_message(request, PartTypeCreation)
         await self._coordinator.seed_members()
         restored_id = (query.restored_id or name) if query.is_restored else None
         return create_json_response(

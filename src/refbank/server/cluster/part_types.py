@@ -12,10 +12,10 @@ from typing import Any
 import msgspec
 
 from refbank.banks.version_numbers import compute_unused_version
-from refbank.errors import ConflictError, NotFoundError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.backups import Decision
 from refbank.protocol.layout_rules import check_new_name, choose_group
-from refbank.protocol.limits import MAX_SHARD_COUNT, validate_name
+from refbank.protocol.limits import MAX_PART_TYPE_COUNT, MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
 from refbank.protocol.part_type_ids import (
     compute_current_generation,
@@ -35,6 +35,7 @@ from refbank.server.cluster.catalog import (
 )
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
+from refbank.server.cluster.group_choice import select_group
 from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.storage.metadata import TransactionResult
 
@@ -69,11 +70,13 @@ def _create_revision_error(name: str, revision: int | None) -> ConflictError:
     return ConflictError(f"part_type={name!r} has changed since revision={revision}")
 
 
-def _choose_group(catalog: Catalog) -> str:
-    used_bytes: Counter[str] = Counter()  # at full capacity
-    for part_type in catalog.part_types.values():
-        used_bytes[part_type.group] += 4 * part_type.capacity * part_type.dimension
-    return choose_group(catalog.list_members(), used_bytes)
+def _check_new_part_type(name: str, catalog: Catalog) -> None:
+    if len(catalog.part_types) >= MAX_PART_TYPE_COUNT and name not in catalog.part_types:
+        raise InvalidInputError(
+            f"cannot create part_type={name!r}: the cluster has {len(catalog.part_types)} part "
+            f"types, and the limit is {MAX_PART_TYPE_COUNT}; delete one, or use another cluster"
+        )
+    check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
 
 
 def _select_identity(
@@ -126,7 +129,7 @@ async def create_part_type(
     *,
     awaits_head: bool = False,
 ) -> PartType:
-    """A restored name is not new, so it may differ from another only by case.
+    """A restored name is not new, so it may exceed the limit, or differ from another only by case.
 
     `restored_id` replaces a part type of that name which has never had an upload.
     With `awaits_head`, the new part type accepts no upload until a restore has set its head.
@@ -134,7 +137,8 @@ async def create_part_type(
     hold = {keys.HOLDS + name: keys.RESTORE_HOLD} if awaits_head else {}
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
     parameters = msgspec.structs.asdict(request)
-    shard_count = math.ceil(4 * request.capacity * request.dimension / _SHARD_BYTES)
+    bank_bytes = 4 * request.capacity * request.dimension
+    shard_count = math.ceil(bank_bytes / _SHARD_BYTES)
     resolved = dict(parameters)
     resolved["shard_count"] = request.shard_count or min(max(shard_count, 2), MAX_SHARD_COUNT)
     if restored_id is not None:
@@ -148,10 +152,11 @@ async def create_part_type(
             raise _create_revision_error(name, revision)
         catalog.apply_snapshot(snapshot.records)
         if restored_id is None:
-            check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
+            _check_new_part_type(name, catalog)
         tombstones = decode_tombstones(snapshot.records, name)
         identity = _select_identity(name, tombstones, restored_id, catalog.feature_level)
-        part_type = PartType(name=name, group=_choose_group(catalog), **resolved, **identity)
+        resolved["group"] = select_group(coordinator, parameters.get("group"), bank_bytes)
+        part_type = PartType(name=name, **resolved, **identity)
         checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
         puts = {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold}
         if epoch := decode_epoch(snapshot.records):
@@ -160,7 +165,9 @@ async def create_part_type(
         snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
     catalog.apply_snapshot(snapshot.records)
     for parameter, value in parameters.items():
-        if getattr(existing, parameter) != value and (parameter, value) != ("shard_count", None):
+        if getattr(existing, parameter) != value and (
+            value is not None or parameter not in ("shard_count", "group")
+        ):
             raise ConflictError(
                 f"part_type={name!r} exists with {parameter}={getattr(existing, parameter)!r}, "
                 f"not {value!r}"

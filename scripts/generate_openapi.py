@@ -37,6 +37,7 @@ from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
 from refbank.protocol.packs import PackSummary
+from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.removed_rows import RemovedRowsQuery, RemovedRowsResponse
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.scores import DIGEST_HEADER, EPOCH_HEADER, VERSION_HEADER
@@ -424,7 +425,7 @@ OPERATIONS = {
     "create_part_type": Operation(
         "Create a part type, or return it if it exists with the same parameters.",
         messages.PartType,
-        messages.PartTypeRequest,
+        PartTypeCreation,
         part_types.CreationQuery,
     ),
     "configure_part_type": Operation(

@@ -7,6 +7,7 @@ import aiohttp
 import pytest
 
 from refbank.errors import InvalidInputError
+from refbank.storage.metadata import RecentKeys
 
 
 @pytest.fixture(params=["sqlite", "etcd"])
@@ -147,3 +148,13 @@ async def test_large_values_are_read_through_a_gateway_that_limits_responses(
         assert get_values(result) == expected | {"hold": b"1"}
         await cluster.nodes[2].kill()
         await cluster.start(cluster.nodes[2])  # Its admission reads all keys.
+
+
+async def test_a_read_of_recent_keys_omits_the_earlier_ones(open_stores):
+    async with open_stores() as (store, other_store, _):
+        revisions = [(await store.transact(puts={f"a/{i}": b""})).revision for i in range(3)]
+        reads = [RecentKeys.create("a/", revisions[1])]
+        assert (await other_store.transact(reads=reads)).records.keys() == {"a/1", "a/2"}
+        result = await store.transact(puts={"a/3": b""}, reads=[*reads, "a/0"])
+        assert result.records.keys() == {"a/0", "a/1", "a/2", "a/3"}
+        assert not (await store.read_cached([RecentKeys.create("a/", result.revision + 1)])).records

@@ -8,8 +8,8 @@ from refbank.deployment.cluster_keys import ClusterKeys
 from refbank.protocol.heads import verify_head
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Catalog, Head
-from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT, VersionedTable, list_parents
+from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog, Head
+from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT, StateTable, list_parents
 from refbank.server.cluster.peers import Heartbeat, NodeState, Peers
 from refbank.server.keyring import Keyring, NodeSecrets
 from refbank.storage.metadata import Record
@@ -113,11 +113,13 @@ def test_scoring_node_reports_only_its_descendants(tmp_path):
     peers = Peers(
         STORAGE, Catalog(tmp_path / "catalog", members), None, lambda: create_state(STORAGE)
     )
-    table = VersionedTable()
+    table = StateTable()
     table.replace_values({member.node_id: create_state(member) for member in SCORERS[1:]})
     peers.answer_heartbeat(
         Heartbeat(
-            state=create_state(SCORERS[0]), position=(0, 0), descendants=table.list_changes(("", 0))
+            state=create_state(SCORERS[0]),
+            position=(0, 0),
+            descendants=table.list_changes(("", 0), splits_loaded=False),
         )
     )
     children = [m for m in SCORERS if SCORERS[0] in list_parents(members, m.node_id)]
@@ -142,3 +144,60 @@ def test_catalog_that_missed_a_change_of_the_members_is_ignored(
     fork.add_removal_listener((forgotten_names := []).append)
     fork.apply_peer_update(source.create_update((0, 0)), prevails=True)
     assert (fork.heads, fork.members, forgotten_names) == (source.heads, source.members, ["door"])
+
+
+def create_large_catalog(versions):
+    """`versions` has the heads that follow the first ones, in the order of their commits."""
+    records = create_records(1) | {keys.FEATURE_LEVEL: Record(b"%d" % FEATURE_LEVEL, 1)}
+    part_type, head = records[keys.PART_TYPES + "door"].value, records[keys.HEADS + "door"].value
+    for index in range(200):
+        records[f"{keys.PART_TYPES}p{index}"] = Record(
+            part_type.replace(b"door", b"p%d" % index), 1
+        )
+    for revision, name in enumerate(versions, 4):
+        records[keys.HEADS + name] = Record(head.replace(b":1,", b":%d," % revision, 1), revision)
+    return records
+
+
+def test_seal_of_a_large_catalog_does_not_depend_on_the_steps_that_led_to_it(open_catalog):
+    other = Member(node_id="other", url="http://other")
+    source, direct, follower = map(open_catalog, [STORAGE, other, SCORERS[0]])
+    names = ["p1", "p2", "p1", "p199"]
+    for count in range(len(names) + 1):
+        source.apply_snapshot(create_large_catalog(names[:count]))
+        update = source.create_update(follower.position)
+        if count:
+            assert list(update.seal.heads) == names[count - 1 : count]
+            forged = {
+                key: Record(record.value + b" ", record.revision)
+                for key, record in update.records.items()
+            }
+            follower.apply_peer_update(replace(update, records=forged))
+            assert follower.position < source.position
+        follower.apply_peer_update(update)
+        assert follower.position == source.position
+    direct.apply_snapshot(create_large_catalog(names))
+    assert follower.create_update((0, 0)) == direct.create_update((0, 0))
+
+
+def test_changes_of_a_large_catalog_are_appended_to_its_file(open_catalog, tmp_path):
+    source, follower = open_catalog(STORAGE), open_catalog(SCORERS[0])
+    path, contents = tmp_path / SCORERS[0].node_id, []
+    for count in range(4):
+        source.apply_snapshot(create_large_catalog(["p1", "p2", "p3"][:count]))
+        send_changes(source, follower)
+        asyncio.run(follower.save_catalog())
+        contents.append(path.read_bytes())
+        assert open_catalog(SCORERS[0]).create_update((0, 0)) == source.create_update((0, 0))
+    assert contents[3].startswith(contents[0]) and len(contents[3]) < 1.1 * len(contents[0])
+
+    for size in (len(contents[2]) + 1, len(contents[2]) + 70, len(contents[3]) - 1):
+        path.write_bytes(contents[3][:size])  # A crash has interrupted the last append.
+        restarted = open_catalog(SCORERS[0])
+        assert restarted.heads.keys() == {"door", "p1", "p2"} and restarted.get_signed_head("p2")
+    send_changes(source, restarted)
+    asyncio.run(restarted.save_catalog())
+    assert open_catalog(SCORERS[0]).position == source.position
+
+    path.write_bytes(contents[3].replace(b"heads/p1", b"heads/p7"))
+    assert open_catalog(SCORERS[0]).position == (0, 0)

@@ -9,6 +9,7 @@ from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT
+from refbank.server.cluster.node_state import LoadedShards
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, NodeState, Peers
 
 OWN = Member(node_id="own", url="http://own")
@@ -91,20 +92,22 @@ class SimulatedNetwork:
             )
             for index in range(200)
         ]
-        catalog = Catalog(directory / "catalog", self.members)
-        self.nodes = {m.node_id: self._create_peers(m, catalog) for m in self.members}
+        self.catalog, self.message_sizes = Catalog(directory / "catalog", self.members), []
+        self.states = {m.node_id: create_state(m) for m in self.members}
+        self.nodes = {m.node_id: self.create_peers(m) for m in self.members}
         self.stopped_ids = set()
 
-    def _create_peers(self, member, catalog):
+    def create_peers(self, member):
         async def request_json(url, method, path, reply_type, *, message, timeout_seconds):
             if url in self.stopped_ids or len({url, member.node_id} & self.isolated_ids) == 1:
                 raise NodeUnreachableError(url)
             self.request_counts[url] += 1
             reply = self.nodes[url].answer_heartbeat(message)
+            self.message_sizes += (len(msgspec.json.encode(item)) for item in (message, reply))
             return msgspec.json.decode(msgspec.json.encode(reply), type=reply_type)
 
-        state = create_state(member)
-        return Peers(member, catalog, SimpleNamespace(request_json=request_json), lambda: state)
+        transport = SimpleNamespace(request_json=request_json)
+        return Peers(member, self.catalog, transport, lambda: self.states[member.node_id])
 
     def run_rounds(self, count):
         async def send_heartbeats():
@@ -185,3 +188,25 @@ def test_reply_does_not_confirm_a_catalog_that_is_ahead(tmp_path, position, is_c
     peers = Peers(OWN, catalog, None, lambda: create_state(OWN))
     reply = peers.answer_heartbeat(Heartbeat(state=create_state(SCORER), position=position))
     assert (reply.catalog_age_seconds is not None) == is_confirmed
+
+
+def test_heartbeats_carry_only_the_changes_of_loaded_banks(network):
+    loaded = {f"part-{index}": LoadedShards(1, (0, 1)) for index in range(100)}
+
+    def set_loaded(node_id, **changes):
+        state = msgspec.structs.replace(network.states[node_id], **changes)
+        network.states[node_id] = state
+        network.message_sizes.clear()
+        network.run_rounds(8)
+        member = next(m for m in network.members if m.node_id == node_id)
+        assert all(peers.get_state(member) == state for peers in network.nodes.values())
+        return max(network.message_sizes)
+
+    network.catalog.feature_level = FEATURE_LEVEL
+    network.run_rounds(2)
+    for node_id in ("n1", "n150"):
+        whole_size = set_loaded(node_id, loaded=loaded)
+        changed = dict(list(loaded.items())[1:]) | {"part-7": LoadedShards(2, (0,))}
+        assert set_loaded(node_id, loaded=changed) < whole_size / 2
+        network.nodes["n3"] = network.create_peers(network.members[3])  # It restarts.
+        set_loaded(node_id, loaded=loaded)

@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
+import math
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 from refbank.errors import NotFoundError, UnavailableError
@@ -65,14 +67,49 @@ class Signal:
                     await self._event.wait()
 
 
+class ChangeSet:
+    """The names that have changed since their consumer last took them."""
+
+    def __init__(self, names: Iterable[str] = ()) -> None:
+        self._names = set(names)
+
+    def add_names(self, names: Iterable[str]) -> None:
+        self._names.update(names)
+
+    def take_names(self) -> set[str]:
+        names, self._names = self._names, set()
+        return names
+
+
+class CostLimit:
+    """Spaces the runs of a pass over all part types, so that it takes a bounded share of time."""
+
+    def __init__(self, max_share: float, max_pause_seconds: float = math.inf) -> None:
+        self._max_share, self._max_pause_seconds = max_share, max_pause_seconds
+        self._due_at = -math.inf
+
+    @property
+    def remaining_seconds(self) -> float:
+        return max(self._due_at - time.monotonic(), 0.0)
+
+    def record_run(self, seconds: float) -> None:
+        self._due_at = time.monotonic() + min(seconds / self._max_share, self._max_pause_seconds)
+
+
 async def run_periodically(
-    step: Callable[[], Awaitable[object]], interval_seconds: float, signal: Signal | None = None
+    step: Callable[[], Awaitable[object]],
+    interval_seconds: float,
+    signal: Signal | None = None,
+    min_interval_seconds: float = 0.0,
 ) -> None:
-    """Run `step` forever: after each interval, and early when `signal` is notified."""
+    """Run `step` forever: after each interval, and early when `signal` is notified.
+
+    The notifications within `min_interval_seconds` of a start share the next run.
+    """
     signal = signal or Signal()
     last_message = None
     while True:
-        count = signal.count
+        count, started_at = signal.count, time.monotonic()
         try:
             await step()
             last_message = None
@@ -81,6 +118,8 @@ async def run_periodically(
                 log_failure(getattr(step, "__name__", "a periodic step"), error)
             last_message = str(error)
         await signal.wait_after(count, interval_seconds)
+        if (pause_seconds := started_at + min_interval_seconds - time.monotonic()) > 0:
+            await asyncio.sleep(pause_seconds)
 
 
 class SingleFlight:

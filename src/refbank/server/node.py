@@ -32,7 +32,12 @@ from refbank.server.cluster.member_announcements import (
 )
 from refbank.server.cluster.orphan_markers import OrphanMarker
 from refbank.server.cluster.own_removal import OwnRemoval, describe_revocation
-from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, NodeState, Peers
+from refbank.server.cluster.peers import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    MIN_HEARTBEAT_INTERVAL_SECONDS,
+    NodeState,
+    Peers,
+)
 from refbank.server.cluster.spares import Spare, SpareReadmission, wait_until_unassigned
 from refbank.server.cluster.witness_wait import WAIT_STEP_SECONDS, WitnessWait
 from refbank.server.concurrency import run_periodically, start_background_task
@@ -269,7 +274,8 @@ class Node:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)
 
     def get_state(self) -> NodeState:
-        disk_seconds = self.disk.delay_seconds if self.config.member.group is not None else 0.0
+        has_storage = self.config.member.group is not None
+        disk_seconds = self.disk.delay_seconds if has_storage else 0.0
         link_seconds = self.peers.link_delay.get_delay_seconds(time.monotonic())
         return NodeState(
             node_id=self.config.node_id,
@@ -291,6 +297,7 @@ class Node:
             awaits_witnesses=self._witness_wait.is_waiting,
             delay_seconds=max(disk_seconds, link_seconds),
             has_link_delay=link_seconds > 0,
+            upload_space_bytes=self.disk.upload_space_bytes if has_storage else None,
             late_merges=self.merges.late_merges,
         )
 
@@ -319,11 +326,14 @@ class Node:
         loops = [
             self._compile_kernels(),
             run_periodically(
-                peers.send_heartbeats, HEARTBEAT_INTERVAL_SECONDS, peers.own_state_changed
+                peers.send_heartbeats,
+                HEARTBEAT_INTERVAL_SECONDS,
+                peers.own_state_changed,
+                MIN_HEARTBEAT_INTERVAL_SECONDS,
             ),
             run_periodically(self.scoring.supervise_threads, 0.5),
             run_periodically(self.disk.probe_disk, PROBE_INTERVAL_SECONDS),
-            run_periodically(self.catalog.save_catalog, 5.0, changed),
+            run_periodically(self.catalog.save_catalog, 5.0, changed, 0.1),
             run_periodically(self.removal.save_marker, 1.0),
             run_periodically(self.identity.update_labels, 1.0, changed),
             run_periodically(self.head_feed.announce_heads, 60.0, changed),

@@ -12,7 +12,7 @@ from collections.abc import Mapping, Sequence
 
 from refbank.errors import UnavailableError
 from refbank.storage.etcd_client import EtcdClient, Json
-from refbank.storage.metadata import get_key_range
+from refbank.storage.metadata import get_key_range, get_min_revision
 
 # Deleting this absent key orders a transaction through the Raft log without a new revision.
 # etcd 3.4 can answer a read-only transaction with stale data.
@@ -22,6 +22,14 @@ BARRIER: Json = {
 _FUTURE_REVISION = "future revision"
 _TIMEOUT_SECONDS = 1.5
 _MAX_CONFIRMED_KEY_COUNT = 100_000
+
+
+def encode_range(key: str) -> Json:
+    """Return the fields of a range request for an item of `reads`."""
+    fields: Json = dict(zip(("key", "range_end"), get_key_range(key), strict=True))
+    if min_revision := get_min_revision(key):
+        fields["min_mod_revision"] = min_revision
+    return fields
 
 
 def _decode_revisions(response: Json) -> dict[str, int]:
@@ -56,10 +64,7 @@ class RevisionCheck:
         if expected.items() <= self._confirmed.items():
             return
         options = {"revision": revision, "keys_only": True}
-        reads = [
-            {"request_range": {"key": start, "range_end": end, **options}}
-            for start, end in map(get_key_range, keys)
-        ]
+        reads = [{"request_range": encode_range(key) | options} for key in keys]
         dissenters: list[str] = []
 
         async def compare_with_member(endpoint: str) -> None:

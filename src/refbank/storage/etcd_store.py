@@ -17,12 +17,11 @@ from refbank.storage.etcd_client import (
     RequestRejectedError,
     ResponseTooLargeError,
 )
-from refbank.storage.etcd_revisions import BARRIER, RevisionCheck
+from refbank.storage.etcd_revisions import BARRIER, RevisionCheck, encode_range
 from refbank.storage.metadata import (
     Record,
     TransactionResult,
     check_transaction_size,
-    get_key_range,
 )
 
 _VALUE_FORMAT_VERSION = 1
@@ -59,12 +58,8 @@ def _decode_records(items: Sequence[Json], skips_corrupt: bool) -> dict[str, Rec
     return records
 
 
-def _encode_range(key: str) -> Json:
-    return dict(zip(("key", "range_end"), get_key_range(key), strict=True))
-
-
 def _encode_read(key: str) -> Json:
-    return {"request_range": {**_encode_range(key), "limit": _PAGE_KEY_COUNT, "serializable": True}}
+    return {"request_range": {**encode_range(key), "limit": _PAGE_KEY_COUNT, "serializable": True}}
 
 
 def _encode_condition(key: str, expected: int | bytes) -> Json:
@@ -87,7 +82,7 @@ def encode_transaction(
         "compare": [_encode_condition(*item) for item in (conditions or {}).items()],
         "success": [
             BARRIER,
-            *({"request_delete_range": _encode_range(key)} for key in deletes),
+            *({"request_delete_range": encode_range(key)} for key in deletes),
             *(
                 {"request_put": {"key": key.encode(), "value": _encode_value(key, value)}}
                 for key, value in (puts or {}).items()
@@ -143,13 +138,19 @@ async def run_transaction(post: Post, body: Json, skips_corrupt: bool = False) -
     for operation, result in zip(operations, response.get("responses", ()), strict=True):
         page = result.get("response_range", {})
         items += page.get("kvs", ())
-        if page.get("more") or int(page.get("count", 0)) > len(page.get("kvs", ())):
-            read = operation["request_range"]
+        read = operation.get("request_range", {})
+        is_filtered = "min_mod_revision" in read and not read.get("count_only")
+        count = 0 if is_filtered else int(page.get("count", 0))  # etcd counts before it filters.
+        if page.get("more") or count > len(page.get("kvs", ())):
             start = _get_next_key(items) if page.get("kvs") else read["key"]
             try:
-                items += await read_range(post, start, read["range_end"], revision)
+                remaining = await read_range(post, start, read["range_end"], revision)
             except RequestRejectedError as error:  # The transaction itself has been applied.
                 raise UnavailableError(str(error)) from error
+            min_revision = read.get("min_mod_revision", 0)
+            items += [
+                item for item in remaining if int(item.get("mod_revision", 0)) >= min_revision
+            ]
     return TransactionResult(succeeded, revision, _decode_records(items, skips_corrupt))
 
 

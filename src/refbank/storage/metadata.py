@@ -19,6 +19,22 @@ def get_key_range(key: str) -> tuple[bytes, bytes]:
     return start, start[:-1] + b"0" if key.endswith("/") else start + b"\0"
 
 
+class RecentKeys(str):
+    """A prefix for `reads` that returns only the keys written at or after `min_revision`."""
+
+    min_revision = 0
+
+    @classmethod
+    def create(cls, prefix: str, min_revision: int) -> RecentKeys:
+        keys = cls(prefix)
+        keys.min_revision = min_revision
+        return keys
+
+
+def get_min_revision(key: str) -> int:
+    return key.min_revision if isinstance(key, RecentKeys) else 0
+
+
 @dataclass(frozen=True)
 class Record:
     value: bytes

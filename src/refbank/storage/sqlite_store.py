@@ -21,6 +21,7 @@ from refbank.storage.metadata import (
     TransactionResult,
     check_transaction_size,
     get_key_range,
+    get_min_revision,
 )
 from refbank.storage.sqlite_checksums import read_checked_range, write_checksums
 from refbank.storage.sqlite_guard import (
@@ -130,7 +131,8 @@ class _Connection:
             if (found := read_checked_range(database, get_key_range(key))) is None:
                 self._corrupt_keys = [key]
                 raise create_outdated_error(self._path, f"has a corrupt record under key={key!r}")
-            records |= found
+            min_revision = get_min_revision(key)
+            records |= {k: record for k, record in found.items() if record.revision >= min_revision}
         return records
 
     def _is_of_other_cluster(self, database: sqlite3.Connection) -> bool:

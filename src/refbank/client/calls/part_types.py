@@ -18,10 +18,10 @@ from refbank.protocol.messages import (
     DEFAULT_EPSILON,
     CapacityRequest,
     PartType,
-    PartTypeCreation,
     PartTypeSettings,
     Tombstone,
 )
+from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.transport import Query
 
 RESIZE_TIMEOUT_SECONDS = 3600.0

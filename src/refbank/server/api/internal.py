@@ -18,6 +18,7 @@ from refbank.server.api.requests import (
     BINARY_TYPE,
     CREDENTIAL_KEY,
     create_json_response,
+    parse_parameters,
     read_message,
 )
 from refbank.server.api.routes import NODES, Endpoint, Handler
@@ -41,6 +42,13 @@ from refbank.server.node import Node
 from refbank.server.scoring.placement import StageRequest
 
 _MAX_MESSAGE_BYTES = 2**26
+
+
+class CatalogQuery(msgspec.Struct, frozen=True):
+    """The position of the caller's catalog."""
+
+    epoch: int = 0
+    revision: int = 0
 
 
 class InternalApi:
@@ -104,9 +112,10 @@ class InternalApi:
         )
         return create_json_response(report)
 
-    async def read_catalog(self, _: web.Request) -> web.Response:
+    async def read_catalog(self, request: web.Request) -> web.Response:
+        known = parse_parameters(request.query, CatalogQuery)
         await self._node.coordinator.refresh_catalog()
-        return create_json_response(self._node.catalog.create_update((0, 0)))
+        return create_json_response(self._node.catalog.create_update((known.epoch, known.revision)))
 
     async def update_catalog(self, request: web.Request) -> web.Response:
         node, update = self._node, await read_message(request, CatalogUpdate, MAX_CATALOG_BYTES)
@@ -117,7 +126,7 @@ class InternalApi:
         )
         node.catalog.apply_peer_update(update, prevails=prevails)
         await node.catalog.save_revocations()
-        return web.Response()
+        return create_json_response(node.catalog.get_requested_position())
 
     async def record_removal(self, _: web.Request) -> web.Response:
         self._node.removal.record_refusal()

@@ -11,10 +11,10 @@ from refbank.protocol.messages import (
     GROUP_URLS_HEADER,
     CapacityRequest,
     PartType,
-    PartTypeCreation,
     PartTypeSettings,
     Tombstone,
 )
+from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,

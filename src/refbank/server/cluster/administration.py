@@ -23,22 +23,23 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
     Catalog,
-    decode_part_type,
-    decode_tombstones,
 )
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.keyring import Keyring, derive_scorer_credential
 from refbank.storage.metadata import Record
 
+_INDEX_BATCH_SIZE = 100  # keys in one transaction
+
 
 async def _bind_part_types(coordinator: Coordinator, credential: Credential) -> Credential:
     """Add the ID of each name's part type, or the generation of its next one."""
-    records = (await coordinator.transact(reads=[keys.PART_TYPES, keys.TOMBSTONES])).records
+    await coordinator.refresh_catalog()
+    catalog = coordinator.catalog
     identities = [
         split_part_type_id(name, part_type.part_type_id)
-        if (part_type := decode_part_type(records, name))
-        else (compute_current_generation(decode_tombstones(records, name)), None)
+        if (part_type := catalog.part_types.get(name))
+        else (compute_current_generation(catalog.list_tombstones(name)), None)
         for name in credential.part_types or ()
     ]
     generations, id_digits = zip(*identities, strict=True)
@@ -69,24 +70,43 @@ async def create_credential(
     )
     issued = IssuedCredential(credential=credential, token=token)
     key = keys.CREDENTIALS + issued.credential.credential_id
-    subject_key = keys.CREDENTIAL_SUBJECTS + request.subject.casefold()
+    subject_key, spelling = _format_subject_key(credential), request.subject.encode()
     while True:
-        snapshot = await coordinator.transact(reads=[subject_key])
-        subjects = {c.subject for c in await list_credentials(coordinator) if not c.revoked}
-        check_new_name(request.subject, subjects, "subject")
+        snapshot = await coordinator.transact(reads=[subject_key, keys.SUBJECTS_INDEXED])
+        is_indexed = keys.SUBJECTS_INDEXED in snapshot.records
+        known = snapshot.records.get(subject_key)
+        if not is_indexed or (known is not None and known.value != spelling):
+            listed = [item for item in await list_credentials(coordinator) if not item.revoked]
+            check_new_name(request.subject, {item.subject for item in listed}, "subject")
+            if is_upgraded and not is_indexed:
+                await _index_subjects(coordinator, listed)
         result = await coordinator.transact(
             conditions={subject_key: snapshot.get_revision(subject_key)},
-            puts={key: msgspec.json.encode(issued.credential), subject_key: b""},
+            puts={key: msgspec.json.encode(issued.credential), subject_key: spelling},
         )
         if result.succeeded:
             return issued
+
+
+def _format_subject_key(credential: Credential) -> str:
+    return keys.CREDENTIAL_SUBJECTS + credential.subject.casefold()
+
+
+async def _index_subjects(coordinator: Coordinator, listed: Iterable[Credential]) -> None:
+    """Add the keys that an earlier release or a recovery has not written."""
+    records = (await coordinator.transact(reads=[keys.CREDENTIAL_SUBJECTS])).records
+    missing_keys = list(set(map(_format_subject_key, listed)).difference(records))
+    for start in range(0, len(missing_keys), _INDEX_BATCH_SIZE):
+        batch = missing_keys[start : start + _INDEX_BATCH_SIZE]
+        await coordinator.transact(puts=dict.fromkeys(batch, b""))
+    await coordinator.transact(puts={keys.SUBJECTS_INDEXED: b"1"})
 
 
 async def restore_credential(coordinator: Coordinator, credential: Credential) -> None:
     """Record a credential from a backup. Only a revocation replaces the cluster's record."""
     key = keys.CREDENTIALS + validate_name(credential.credential_id, "credential_id")
     validate_name(credential.subject, "subject")
-    puts = {key: msgspec.json.encode(credential)}
+    puts = {key: msgspec.json.encode(credential), _format_subject_key(credential): b""}
     if credential.revoked:
         puts[keys.REVOCATIONS + credential.credential_id] = b"true"
     await coordinator.write_catalog({} if credential.revoked else {key: 0}, puts)
@@ -123,7 +143,8 @@ async def list_credentials(
 async def record_administrator(coordinator: Coordinator, caller: Credential) -> None:
     """List an administrator whose token was signed offline, so that others can revoke it."""
     key = keys.CREDENTIALS + caller.credential_id
-    await coordinator.transact(conditions={key: 0}, puts={key: msgspec.json.encode(caller)})
+    puts = {key: msgspec.json.encode(caller), _format_subject_key(caller): b""}
+    await coordinator.transact(conditions={key: 0}, puts=puts)
 
 
 async def _may_have_lost_records(coordinator: Coordinator) -> bool:
@@ -167,9 +188,9 @@ async def revoke_credential(
         )
         puts |= encode_pending_decision(decision)
     await coordinator.write_catalog({}, puts)
-    # A node ignores the changes alone if it lacks an earlier one, such as a commit that was
-    # announced only to its part type's nodes.
-    await coordinator.announce_changes((0, 0))
+    # A node of release 0.5.0 ignores this change if it lacks an earlier one.
+    if coordinator.catalog.feature_level < FEATURE_LEVEL_0_6:
+        await coordinator.announce_changes((0, 0))
     return revoked
 
 

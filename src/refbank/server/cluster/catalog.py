@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 import itertools
 import logging
 import secrets
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections import ChainMap
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -25,17 +27,19 @@ from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
 from refbank.protocol.part_type_ids import is_access_ended, is_issued_for_unknown
+from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog_seals import Seal, create_seal, verify_seal
+from refbank.server.cluster.catalog_file import CatalogFile
+from refbank.server.cluster.catalog_log import Anchor, find_anchor
+from refbank.server.cluster.catalog_seals import Seal, SealedContent
 from refbank.server.cluster.member_history import (
     decode_removed_members,
     get_members_revision,
     have_diverged,
 )
-from refbank.server.concurrency import Signal
+from refbank.server.concurrency import ChangeSet, Signal
 from refbank.server.keyring import Keyring
 from refbank.storage.metadata import Record
-from refbank.system.files import read_checked_file, write_checked_file
 
 T = TypeVar("T")
 Position = tuple[int, int]  # (epoch, revision)
@@ -46,6 +50,8 @@ MIN_FEATURE_LEVEL = 2  # of release 0.5.0; a node below it counts as down
 FEATURE_LEVEL_0_6 = 3  # the formats that release 0.6.0 adds, which a node of 0.5.0 cannot read
 FEATURE_LEVEL = FEATURE_LEVEL_0_6  # of this release
 _MAX_LINEAGE_LENGTH = 8  # Each signed head lists these epochs.
+# A change to one of these changes the signed head of every part type.
+_STATEMENT_KEYS = frozenset({keys.IDENTITY, keys.FEATURE_LEVEL, keys.EPOCH, keys.EPOCH_LINEAGE})
 
 logger = logging.getLogger(__name__)
 
@@ -142,6 +148,23 @@ def decode_position(records: Mapping[str, Record]) -> Position:
     return decode_epoch(records), max(revisions, default=0)
 
 
+def _decode_feature_level(records: Mapping[str, Record]) -> int:
+    """`records` may be unverified."""
+    record = records.get(keys.FEATURE_LEVEL)
+    return int(record.value) if record and record.value.isdigit() else 0
+
+
+def _list_part_type_names(catalog_keys: Iterable[str]) -> set[str]:
+    """Return the part types to which any of `catalog_keys` belongs."""
+    others = (keys.REVOCATIONS, keys.RECEIPT_KEYS)
+    paths = (key.split("/") for key in catalog_keys if not key.startswith(others))
+    return {path[2] for path in paths if len(path) > 2}
+
+
+def _sort_by_revision(records: Mapping[str, Record]) -> dict[str, Record]:
+    return dict(sorted(records.items(), key=lambda item: item[1].revision))
+
+
 class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     """The records written after `after_revision`, up to `position`."""
 
@@ -157,15 +180,20 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Catalog:
+    """A change costs time for the changed records only. Each mapping is replaced when it changes,
+    so a caller may keep one across an await, or read it on another thread."""
+
     def __init__(
         self, path: Path, initial_members: Sequence[Member], keyring: Keyring | None = None
     ) -> None:
         """Without `keyring`, for reading a stopped node's file, nothing is signed or verified."""
-        self._path, self._keyring = path, keyring
+        self._file, self._keyring = CatalogFile(path), keyring
         self._seal: Seal | None = None  # of the records at `position`
-        self._signed_heads: dict[HeadStatement, SignedHead] = {}
+        self._sealed = SealedContent()  # of the last seal
+        self._unsealed_keys: set[str] | None = None  # changed since then; None after a deletion
         self._needs_snapshot = False  # The last update's seal was invalid.
-        self._records: dict[str, Record] = {}
+        self._records: dict[str, Record] = {}  # in the order of their revisions
+        self._change_sets: list[ChangeSet] = []
         self.position: Position = (0, 0)
         self.changed = Signal()
         self._confirmed_at: float | None = None  # by time.monotonic
@@ -174,6 +202,7 @@ class Catalog:
         self.removed_members: list[Member] = []
         self.identity: ClusterIdentity | None = None  # None in a catalog of release 0.2.0
         self.part_types: dict[str, PartType] = {}
+        self.names_by_id: dict[str, str] = {}  # of the part types
         self.tombstones: dict[str, Tombstone] = {}  # by part type ID
         self._tombstones_by_name: dict[str, list[Tombstone]] = {}
         self.feature_level = 0
@@ -187,14 +216,24 @@ class Catalog:
         self.revoked_ids: set[str] = set()  # of this catalog, and of every earlier one on this node
         self.lost_revoked_ids: set[str] = set()  # those that a recovery or a rollback has dropped
         self._revocation_proofs: tuple[CatalogUpdate, ...] = ()
-        if (content := read_checked_file(path)) is not None:
+        self._recorded_revocations: dict[str, bool] = {}
+        for content in self._file.read_parts():
             update = decode_record(content, CatalogUpdate, CATALOG_FORMAT_VERSION, str(path))
-            self.revoked_ids = set(update.lost_revoked_ids)
-            self._revocation_proofs = update.revocation_proofs
+            self.revoked_ids = self.revoked_ids.union(update.lost_revoked_ids)
+            self.lost_revoked_ids.update(update.lost_revoked_ids)
+            self._revocation_proofs += update.revocation_proofs
+            verified = self._verify_update(update)
             self.apply_update(update)
-            self._seal = self._verify_update(update)
-        self._saved_state, self._saved_revoked_ids = (self.position, self._seal), self.revoked_ids
+            self._adopt_seal(update, verified)
+        self._saved_position = self.position
+        self._saved_seal: Seal | None = self._seal
+        self._saved_revoked_ids = self.revoked_ids
+        self._needs_rewrite = False  # The file's records may be no earlier state of these.
         self._save_lock = asyncio.Lock()
+
+    @property
+    def log_anchor(self) -> Anchor | None:
+        return find_anchor(self._records, self.position[1])
 
     @property
     def has_members_record(self) -> bool:
@@ -218,6 +257,14 @@ class Catalog:
         """Have it called with the name of each part type that is deleted, lost or retired, or
         whose head is lost, before any other code sees that change. It must not block."""
         self._removal_listeners.append(forget_part_type)
+
+    def watch_part_types(self) -> ChangeSet:
+        """Return a set that gets the name of each part type whose records or signed head change.
+
+        It starts with all names, and gets them all after a change of the members.
+        """
+        self._change_sets.append(change_set := ChangeSet(self.part_types))
+        return change_set
 
     def record_confirmation(self, confirmed_at: float) -> None:
         """Record that this catalog has all that a quorum had committed at `confirmed_at`."""
@@ -284,13 +331,12 @@ class Catalog:
         if known >= self.position:
             return None
         after = known[1] if known[0] == self.position[0] else 0
-        records = {key: record for key, record in self._records.items() if record.revision > after}
+        newest_first = reversed(self._records.items())
+        records = dict(itertools.takewhile(lambda item: item[1].revision > after, newest_first))
         if any(key.startswith(keys.TOMBSTONES) for key in records):  # Keys have been deleted.
             after, records = 0, dict(self._records)
-        has_changed_all_heads = keys.IDENTITY in records or keys.FEATURE_LEVEL in records
-        if (seal := self._get_seal()) is not None and after and not has_changed_all_heads:
-            names = {key.rpartition("/")[2] for key in records}
-            heads = {name: head for name, head in seal.heads.items() if name in names}
+        if (seal := self._get_seal()) is not None and after and _STATEMENT_KEYS.isdisjoint(records):
+            heads = {n: seal.heads[n] for n in _list_part_type_names(records) if n in seal.heads}
             seal = msgspec.structs.replace(seal, heads=heads)
         return CatalogUpdate(
             position=self.position,
@@ -310,7 +356,10 @@ class Catalog:
             proof
             for proof in (*self._revocation_proofs, current)
             if proof.seal
-            and any(key.startswith(keys.REVOCATIONS) for key in proof.records.keys() - new_records)
+            and any(
+                key.startswith(keys.REVOCATIONS)
+                for key in proof.records.keys() - new_records.keys()
+            )
         )
 
     def _create_head_statement(self, part_type: PartType) -> HeadStatement:
@@ -333,15 +382,29 @@ class Catalog:
             stable=self.get_separate_stable(part_type.name),
         )
 
+    def _sign_head(self, key: SigningKey, name: str) -> SignedHead:
+        statement = self._create_head_statement(self.part_types[name])
+        known = self._sealed.heads.get(name)
+        if known is not None and known.statement == msgspec.json.encode(statement).decode():
+            return known
+        return sign_head(key, statement)
+
     def _get_seal(self) -> Seal | None:
         """Return the seal that came with the records. A storage node creates it on first use."""
         if self._seal is None and self._keyring and (key := self._keyring.signing_key):
-            statements = map(self._create_head_statement, self.part_types.values())
-            self._signed_heads = {
-                s: self._signed_heads.get(s) or sign_head(key, s) for s in statements
-            }
-            heads = {s.part_type.name: head for s, head in self._signed_heads.items()}
-            self._seal = create_seal(key, self.position, self._records, heads, self.identity)
+            base, changed_keys = self._sealed, self._unsealed_keys
+            if changed_keys is None or not _STATEMENT_KEYS.isdisjoint(changed_keys):
+                base, changed_keys = SealedContent(), set(self._records)
+            names = filter(self.part_types.__contains__, _list_part_type_names(changed_keys))
+            heads = {name: self._sign_head(key, name) for name in names}
+            self._sealed = base.extend(
+                self._records,
+                changed_keys,
+                heads,
+                signs_tree=self.feature_level >= FEATURE_LEVEL_0_6,
+            )
+            self._seal = self._sealed.create_seal(key, self.position, self.identity)
+            self._unsealed_keys = set()
         return self._seal
 
     def get_signed_head(self, part_type: str) -> SignedHead | None:
@@ -362,29 +425,46 @@ class Catalog:
         is_sealed = has_key or self._seal is not None
         return self.position if is_sealed and not self._needs_snapshot else (0, 0)
 
-    def _merge_records(self, update: CatalogUpdate) -> dict[str, Record] | None:
-        """Return all records at the update's position, or None if it leaves a gap."""
+    def _merge_records(self, update: CatalogUpdate) -> Mapping[str, Record] | None:
+        """Return a view of all records at the update's position, or None if it leaves a gap."""
         if update.after_revision == 0:
-            return dict(update.records)
+            return update.records
         if update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
-            records = self._records | update.records
+            records = ChainMap(update.records, self._records)
             if update.members_revision in (None, get_members_revision(records)):
                 return records
         return None
 
     def diverges_from(self, update: CatalogUpdate) -> bool:
-        records = self._merge_records(update) or {}
+        records = self._merge_records(update)
+        if records is None:
+            return False
         return update.position[0] == self.position[0] and have_diverged(self._records, records)
 
-    def _verify_update(self, update: CatalogUpdate) -> Seal | None:
-        """Return the complete seal at the update's position, if it is valid."""
+    def _verify_update(self, update: CatalogUpdate) -> SealedContent | None:
+        """Return what the update's seal covers, if that is valid."""
         records, seal = self._merge_records(update), update.seal
         if self._keyring is None or records is None or seal is None:
             return None
-        if update.after_revision and (own := self._get_seal()):
-            seal = msgspec.structs.replace(seal, heads=own.heads | seal.heads)
-        is_valid = verify_seal(self._keyring.public_key, update.position, records, seal)
-        return seal if is_valid else None
+        is_delta = update.after_revision and self._get_seal()
+        content = (self._sealed if is_delta else SealedContent()).extend(
+            records,
+            update.records if is_delta else records,
+            seal.heads,
+            signs_tree=_decode_feature_level(records) >= FEATURE_LEVEL_0_6,
+        )
+        is_valid = content.verify_seal(self._keyring.public_key, update.position, seal)
+        return content if is_valid else None
+
+    def _adopt_seal(self, update: CatalogUpdate, verified: SealedContent | None) -> None:
+        # An update at this catalog's own position is not applied, and may have other records.
+        is_applied = self.position == update.position and all(
+            self._records.get(key) == record for key, record in update.records.items()
+        )
+        if verified is not None and update.seal is not None and is_applied:
+            self._seal = msgspec.structs.replace(update.seal, heads=verified.heads)
+            self._sealed = dataclasses.replace(verified, records=self._records)
+            self._unsealed_keys = set()
 
     def apply_peer_update(self, update: CatalogUpdate | None, *, prevails: bool = False) -> None:
         """Like `apply_update`, but only if a storage node has signed the resulting catalog."""
@@ -393,19 +473,32 @@ class Catalog:
         is_requested = self.position <= update.position > self.get_requested_position()
         if not (prevails if self.diverges_from(update) else is_requested):
             return
-        seal = self._verify_update(update)
-        if seal is None and self._keyring is not None and not self._keyring.trusts_every_node:
+        verified = self._verify_update(update)
+        if verified is None and self._keyring is not None and not self._keyring.trusts_every_node:
             if not self._needs_snapshot:
                 logger.warning(
                     "ignoring a catalog at position=%s without a valid signature", update.position
                 )
             self._needs_snapshot = True
             return
-        self._needs_snapshot = False
+        self._needs_snapshot, had_seal = False, self._seal is not None
         self.apply_update(update, prevails=prevails)
-        if seal is not None and self.position == update.position:
-            self._seal = seal
-            self.changed.notify()
+        self._adopt_seal(update, verified)
+        if (
+            self._seal is not None
+            and not had_seal
+            and not (self._keyring and self._keyring.signing_key)
+        ):
+            self._announce_changes(self.part_types)
+
+    def apply_logged_changes(self, changes: dict[str, Record]) -> None:
+        """Adopt the records that the store's log has after `log_anchor`."""
+        if changes:
+            position = self.position[0], max(record.revision for record in changes.values())
+            update = CatalogUpdate(
+                position=position, after_revision=self.position[1], records=changes
+            )
+            self.apply_update(update, prevails=True)
 
     def apply_snapshot(self, records: Mapping[str, Record]) -> None:
         """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
@@ -431,10 +524,59 @@ class Catalog:
             return
         if (records := self._merge_records(update)) is None:
             return
-        is_same_epoch = update.position[0] == self.position[0]
-        self._keep_revocation_proofs(records)
-        self._records, self.position, self._seal = records, update.position, None
-        if self.has_members_record:
+        is_same_epoch, previous_records = update.position[0] == self.position[0], self._records
+        changes = {k: r for k, r in update.records.items() if previous_records.get(k) != r}
+        deleted_keys = set() if update.after_revision else previous_records.keys() - records.keys()
+        if deleted_keys or self._revocation_proofs:
+            self._keep_revocation_proofs(records)
+        if deleted_keys or any(r.revision <= self.position[1] for r in changes.values()):
+            self._records, self._needs_rewrite = _sort_by_revision(records), True
+        else:
+            self._records = previous_records.copy()
+            for key, record in _sort_by_revision(changes).items():
+                self._records.pop(key, None)
+                self._records[key] = record
+        self.position, self._seal = update.position, None
+        if deleted_keys:
+            self._unsealed_keys = None
+        elif self._unsealed_keys is not None:
+            self._unsealed_keys.update(changes)
+        changed_keys = sorted({*changes, *deleted_keys})
+        previous, previous_heads = self.part_types, self.heads
+        self._decode_changes(changed_keys)
+        names = _list_part_type_names(changed_keys)
+        if has_diverged or keys.MEMBERS in changes or not _STATEMENT_KEYS.isdisjoint(changed_keys):
+            names.update(self.part_types)
+        for name in filter(previous.__contains__, names):
+            old, new, head = previous[name], self.part_types.get(name), previous_heads.get(name)
+            # A recovery supersedes its lost heads with higher numbers. Nothing else does.
+            is_lost = head is not None and (
+                has_diverged or (is_same_epoch and not _may_follow(self.heads.get(name), head))
+            )
+            is_replaced = new is None or new.part_type_id != old.part_type_id
+            if is_lost or is_replaced or (new is not None and new.is_retired > old.is_retired):
+                for forget_part_type in self._removal_listeners:
+                    forget_part_type(name)
+        self._announce_changes(names)
+
+    def _announce_changes(self, names: Collection[str]) -> None:
+        for change_set in self._change_sets:
+            change_set.add_names(names)
+        self.changed.notify()
+
+    def _decode_changes(self, changed_keys: Sequence[str]) -> None:
+        def update_values(values: dict[str, T], prefix: str, value_type: type[T]) -> dict[str, T]:
+            if own_keys := [key for key in changed_keys if key.startswith(prefix)]:
+                values = values.copy()
+            for key in own_keys:
+                if (record := self._records.get(key)) is None:
+                    del values[key.removeprefix(prefix)]
+                else:
+                    value = msgspec.json.decode(record.value, type=value_type)
+                    values[key.removeprefix(prefix)] = value
+            return values
+
+        if self.has_members_record and {keys.MEMBERS, keys.REMOVED_MEMBERS} & {*changed_keys}:
             members = msgspec.json.decode(self._records[keys.MEMBERS].value, type=list[Member])
             self.members = {member.node_id: member for member in members}
             removed = decode_removed_members(self._records)  # An older release does not update it.
@@ -444,64 +586,60 @@ class Catalog:
             ]
             self.node_ids_by_url = {m.url: m.node_id for m in (*removed, *members)}
         self.identity = decode_identity(self._records)
-        previous, self.part_types = self.part_types, self._decode_prefix(keys.PART_TYPES, PartType)
-        self._tombstones_by_name = self._decode_prefix(keys.TOMBSTONES, list[Tombstone])
-        tombstones = self._tombstones_by_name.values()
-        self.tombstones = {item.part_type_id: item for items in tombstones for item in items}
-        level = self._records.get(keys.FEATURE_LEVEL)
-        self.feature_level = int(level.value) if level else 0
-        if self.feature_level >= FEATURE_LEVEL_0_6:
-            self._epoch_lineage = tuple(decode_epoch_lineage(self._records))
-        else:
-            self._epoch_lineage = ()
-        previous_heads, self.heads = self.heads, self._decode_prefix(keys.HEADS, Head)
-        self.channels = self._decode_prefix(keys.CHANNELS, ChannelState)
-        self.rollbacks = self._decode_prefix(keys.ROLLBACKS, Rollback)
-        self.demands = self._decode_prefix(keys.DEMANDS, dict[str, float])
-        self.rates = self._decode_prefix(keys.RATES, dict[str, float])
-        recorded_ids = set(self._decode_prefix(keys.REVOCATIONS, bool))
-        self.revoked_ids = self.revoked_ids | recorded_ids
-        self.lost_revoked_ids = self.revoked_ids - recorded_ids
-        # A recovery supersedes its lost heads with higher numbers. Nothing else does.
-        lost_names = {
-            name
-            for name, head in previous_heads.items()
-            if has_diverged or (is_same_epoch and not _may_follow(self.heads.get(name), head))
-        }
-        self._announce_removals(previous, lost_names)
-        self.changed.notify()
+        self.feature_level = _decode_feature_level(self._records)
+        is_upgraded = self.feature_level >= FEATURE_LEVEL_0_6
+        self._epoch_lineage = tuple(decode_epoch_lineage(self._records)) if is_upgraded else ()
+        part_types = update_values(self.part_types, keys.PART_TYPES, PartType)
+        if part_types is not self.part_types:
+            self.part_types = part_types
+            self.names_by_id = {item.part_type_id: name for name, item in part_types.items()}
+        tombstones = update_values(self._tombstones_by_name, keys.TOMBSTONES, list[Tombstone])
+        if tombstones is not self._tombstones_by_name:
+            self._tombstones_by_name = tombstones
+            self.tombstones = {t.part_type_id: t for items in tombstones.values() for t in items}
+        self.heads = update_values(self.heads, keys.HEADS, Head)
+        self.channels = update_values(self.channels, keys.CHANNELS, ChannelState)
+        self.rollbacks = update_values(self.rollbacks, keys.ROLLBACKS, Rollback)
+        self.demands = update_values(self.demands, keys.DEMANDS, dict[str, float])
+        self.rates = update_values(self.rates, keys.RATES, dict[str, float])
+        recorded = update_values(self._recorded_revocations, keys.REVOCATIONS, bool)
+        if recorded is not self._recorded_revocations or self.lost_revoked_ids:
+            self._recorded_revocations = recorded
+            self.revoked_ids = self.revoked_ids.union(recorded)
+            self.lost_revoked_ids = self.revoked_ids.difference(recorded)
 
-    def _announce_removals(self, previous: Mapping[str, PartType], lost_names: set[str]) -> None:
-        for name, old in previous.items():
-            new = self.part_types.get(name)
-            if (
-                not new
-                or new.part_type_id != old.part_type_id
-                or new.is_retired > old.is_retired
-                or name in lost_names
-            ):
-                for forget_part_type in self._removal_listeners:
-                    forget_part_type(name)
+    async def _append_changes(self) -> bool:
+        """Return False if the file needs a snapshot. A damaged change must lose no revocation."""
+        is_appendable = self._file.can_append and self.feature_level >= FEATURE_LEVEL_0_6
+        if not is_appendable or self._needs_rewrite or self.revoked_ids != self._saved_revoked_ids:
+            return False
+        update = self.create_update(self._saved_position) if self._saved_seal else None
+        if update is None or not update.after_revision:
+            return False
+        return await asyncio.to_thread(self._file.append_changes, msgspec.json.encode(update))
 
-    def _decode_prefix(self, prefix: str, value_type: type[T]) -> dict[str, T]:
-        return {
-            key.removeprefix(prefix): msgspec.json.decode(record.value, type=value_type)
-            for key, record in self._records.items()
-            if key.startswith(prefix)
-        }
+    async def _write_snapshot(self) -> None:
+        if update := self.create_update((0, 0)):
+            lost_ids = tuple(sorted(self.lost_revoked_ids))
+            update = msgspec.structs.replace(update, lost_revoked_ids=lost_ids)
+            self._needs_rewrite = False  # After a failure, the file accepts no append.
+            await asyncio.to_thread(self._file.write_snapshot, msgspec.json.encode(update))
+
+    async def _save_changes(self) -> None:
+        async with self._save_lock:
+            position, seal, revoked_ids = self.position, self._get_seal(), self.revoked_ids
+            if (position, seal) != (self._saved_position, self._saved_seal):
+                if not await self._append_changes():
+                    position, seal = self.position, self._get_seal()
+                    await self._write_snapshot()
+                self._saved_position, self._saved_seal = position, seal
+                self._saved_revoked_ids = revoked_ids
 
     async def save_catalog(self) -> None:
-        async with self._save_lock:
-            state, revoked_ids = (self.position, self._get_seal()), self.revoked_ids
-            if self._saved_state != state and (update := self.create_update((0, 0))):
-                lost_ids = tuple(sorted(self.lost_revoked_ids))
-                content = msgspec.json.encode(
-                    msgspec.structs.replace(update, lost_revoked_ids=lost_ids)
-                )
-                await asyncio.to_thread(write_checked_file, self._path, content)
-                self._saved_state, self._saved_revoked_ids = state, revoked_ids
+        """Return once the catalog as of this call is durable."""
+        await asyncio.shield(self._save_changes())  # The lock must outlast the writing thread.
 
     async def save_revocations(self) -> None:
         """Return once `revoked_ids` is durable. Other changes wait for the periodic save."""
         if self.revoked_ids != self._saved_revoked_ids:
-            await asyncio.shield(self.save_catalog())
+            await self.save_catalog()

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
+import random
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -30,14 +32,28 @@ from refbank.server.cluster.catalog import (
     Position,
     decode_position,
 )
+from refbank.server.cluster.catalog_log import (
+    LOG_PREFIX,
+    LOGGED_MARKER,
+    RETAINED_ENTRY_COUNT,
+    Anchor,
+    decode_changes,
+    encode_logged_puts,
+    list_entry_keys,
+)
 from refbank.server.cluster.lost_part_types import LostPartTypes
 from refbank.server.cluster.peers import NodeState, Peers
 from refbank.server.concurrency import start_background_task
-from refbank.storage.metadata import MetadataStore, TransactionResult
+from refbank.storage.batched_store import BatchedStore
+from refbank.storage.metadata import MetadataStore, Record, TransactionResult
 
 CONFIRMATION_INTERVAL_SECONDS = 3.0
 _PING_TIMEOUT_SECONDS = 3.0
 _ANNOUNCEMENT_WAIT_SECONDS = 1.0
+_TRIM_PROBABILITY = 1 / 64  # after a write, so that the log's size is independent of the node count
+_TRIM_BATCH_SIZE = 100
+
+ReadKeys = Callable[[Sequence[str]], Awaitable[TransactionResult]]
 
 
 def create_deletion_error(tombstone: Tombstone) -> NotFoundError:
@@ -55,6 +71,7 @@ class Coordinator:
         """`store` is None without the storage role. SQLite has no quorum of its own."""
         self.catalog, self.peers, self._store = catalog, peers, store
         self._store_has_quorum = store_has_quorum
+        self.batched_store = store and BatchedStore(store)  # for all part types' transactions
         self._polled_revision = -1
         self.lost_part_types = LostPartTypes(catalog)
         self._outdated_problem: Problem | None = None
@@ -91,14 +108,17 @@ class Coordinator:
         await self.store.read_cached([])  # An outdated file is the cause, and its error says so.
         raise UnavailableError(f"no quorum: {admitted_count} of {len(voters)} voting nodes are up")
 
+    def _get_root(self) -> Coordinator:
+        """Return the node's own coordinator, which reports the problems."""
+        return self
+
     def list_problems(self) -> list[Problem]:
         return [self._outdated_problem] if self._outdated_problem else []
 
-    async def _check_store_position(self, known: Position) -> None:
+    def _check_store_position(self, records: Mapping[str, Record], known: Position) -> None:
         """Refuse a store that has lost commits which this node knows of, as on a majority of old
         disks. Its heads would issue their version numbers again."""
-        position = decode_position((await self.store.transact(reads=[keys.CATALOG])).records)
-        self._outdated_problem = None
+        position, self._outdated_problem = decode_position(records), None
         if position < known:
             message = (
                 f"the metadata store's catalog has (epoch, revision)={position}, but a node has "
@@ -106,6 +126,49 @@ class Coordinator:
             )
             self._outdated_problem = Problem("metadata_outdated", "catalog", message)
             raise UnavailableError(message)
+
+    async def _read_whole_catalog(self) -> TransactionResult:
+        """Also check the store's position."""
+        known = self.catalog.position
+        result = await self.store.transact(reads=[keys.CATALOG, keys.CATALOG_CHANGED])
+        self._check_store_position(result.records, known)
+        self.catalog.apply_snapshot(result.records)
+        return result
+
+    def _apply_log(self, anchor: Anchor, result: TransactionResult) -> bool:
+        """Return whether the catalog now has all of `result`, which read `anchor.list_reads()`."""
+        if not anchor.is_current_history(result.records):
+            return False
+        if result.get_revision(keys.CATALOG_CHANGED) < self.catalog.position[1]:
+            return True  # A later read, or a peer, has overtaken this one.
+        current = self.catalog.log_anchor
+        if current is None or (changes := decode_changes(result.records, current)) is None:
+            return False
+        self.catalog.apply_logged_changes(changes)
+        return True
+
+    async def _write_after_anchor(
+        self,
+        conditions: Mapping[str, int | bytes],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str],
+        reads: Sequence[str],
+    ) -> tuple[Anchor, TransactionResult] | None:
+        """Return None, having written nothing, unless the store's log continues this catalog."""
+        if (anchor := self.catalog.log_anchor) is None:
+            return None
+        log_conditions: dict[str, int | bytes] = {
+            anchor.key: anchor.revision,
+            keys.CATALOG_CHANGED: LOGGED_MARKER,
+        }
+        result = await self.transact(
+            conditions={**conditions, **log_conditions},
+            puts=encode_logged_puts(puts, deletes, follows_gap=False),
+            deletes=deletes,
+            reads=[*anchor.list_reads(), *reads],
+        )
+        is_final = result.succeeded or anchor.is_current_history(result.records)
+        return (anchor, result) if is_final else None
 
     async def write_catalog(
         self,
@@ -115,49 +178,102 @@ class Coordinator:
         recipients: Iterable[Member] | None = None,
         reads: Sequence[str] = (),
     ) -> TransactionResult:
-        """Run a transaction that changes the catalog, and tell `recipients` (default: all)."""
-        position = self.catalog.position
-        await self._check_store_position(position)
-        started_at = time.monotonic()
-        result = await self.transact(
-            conditions=conditions,
-            puts={**puts, keys.CATALOG_CHANGED: b"1"},
-            deletes=deletes,
-            reads=[keys.CATALOG, *reads],
-        )
+        """Run a transaction that changes the catalog, and tell `recipients` (default: all).
+
+        The result also has the catalog's keys among `conditions`.
+        """
+        position, started_at = self.catalog.position, time.monotonic()
+        reads = [*reads, *(key for key in conditions if key.startswith(keys.CATALOG))]
+        write = functools.partial(self._write_after_anchor, conditions, puts, deletes, reads)
+        if (written := await write()) is None:
+            await self._get_root()._read_whole_catalog()
+            written = await write()
+        if written is None:
+            result = await self.transact(
+                conditions=conditions,
+                puts=encode_logged_puts(puts, deletes, follows_gap=True),
+                deletes=deletes,
+                reads=[keys.CATALOG, *reads],
+            )
+        else:
+            result = written[1]
         trigger_failpoint("catalog-after-commit")
-        self.catalog.apply_snapshot(result.records)
+        if written is None:
+            self.catalog.apply_snapshot(result.records)
+        elif not self._apply_log(*written):
+            await self._get_root()._read_whole_catalog()
         self.catalog.record_confirmation(started_at)
+        if result.succeeded and random.random() < _TRIM_PROBABILITY:
+            start_background_task(self._get_root().trim_log(), "trimming the catalog's log")
         await self.announce_changes(position, recipients)
         return result
+
+    async def trim_log(self) -> None:
+        """Delete the oldest entries first, so that those after any anchor are complete."""
+        records = (await self.store.read_cached([LOG_PREFIX])).records
+        old_keys = list_entry_keys(records)[:-RETAINED_ENTRY_COUNT]
+        for start in range(0, len(old_keys), _TRIM_BATCH_SIZE):
+            await self.store.transact(deletes=old_keys[start : start + _TRIM_BATCH_SIZE])
 
     async def announce_changes(
         self, position: Position, recipients: Iterable[Member] | None = None
     ) -> None:
         """Push the changes after `position`. A node that misses them gets them by heartbeat."""
 
-        async def send_update(member: Member) -> None:
+        async def send_update(member: Member, update: CatalogUpdate | None) -> Position | None:
+            """Return the member's position, unless it runs release 0.5.0."""
+            body = await self.peers.call_peer(member, "POST", "/internal/catalog", message=update)
+            return msgspec.json.decode(body, type=Position) if body else None
+
+        async def update_member(member: Member) -> None:
             with contextlib.suppress(RefbankError):
-                await self.peers.call_peer(member, "POST", "/internal/catalog", message=update)
+                if member.node_id == self.peers.member.node_id:
+                    await self.catalog.save_revocations()
+                # It has ignored the update if it lacks a commit that was announced to others.
+                elif (known := await send_update(member, update)) and known < position:
+                    await send_update(member, self.catalog.create_update(known))
 
         if (update := self.catalog.create_update(position)) is not None:
             tasks = [
-                start_background_task(send_update(member), "an announcement")
+                start_background_task(update_member(member), "an announcement")
                 for member in (self.catalog.list_members() if recipients is None else recipients)
                 if self.peers.get_state(member)
             ]
             if tasks:
                 await asyncio.wait(tasks, timeout=_ANNOUNCEMENT_WAIT_SECONDS)
 
+    async def read_with_catalog(
+        self, reads: Sequence[str] = (), *, read: ReadKeys | None = None
+    ) -> TransactionResult:
+        """Read `reads`, and bring the catalog up to that instant or a later one.
+
+        By default `read` is from a quorum.
+        """
+        read = read or (lambda all_keys: self.transact(reads=all_keys))
+        if (anchor := self.catalog.log_anchor) is not None:
+            result = await read([*anchor.list_reads(), *reads])
+            if self._apply_log(anchor, result):
+                return result
+        result = await read([keys.CATALOG, keys.CATALOG_CHANGED, *reads])
+        self.catalog.apply_snapshot(result.records)
+        return result
+
     async def refresh_catalog(self) -> None:
         """Bring the catalog up to date with a quorum."""
         if self._store is not None:
-            self.catalog.apply_snapshot((await self.transact(reads=[keys.CATALOG])).records)
+            await self.read_with_catalog()
             return
+        epoch, revision = self.catalog.get_requested_position()
         for voter in self.peers.list_admitted(self.catalog.list_voters()):
             with contextlib.suppress(UnavailableError):
-                body = await self.peers.call_peer(voter, "GET", "/internal/catalog")
-                self.catalog.apply_peer_update(msgspec.json.decode(body, type=CatalogUpdate | None))
+                for query in ({"epoch": epoch, "revision": revision}, {}):
+                    body = await self.peers.call_peer(
+                        voter, "GET", "/internal/catalog", query=query
+                    )
+                    update = msgspec.json.decode(body, type=CatalogUpdate | None)
+                    self.catalog.apply_peer_update(update)
+                    if update is None or update.position <= self.catalog.position:
+                        break
                 return
         raise UnavailableError("no quorum: no voting node could read the catalog")
 
@@ -169,18 +285,16 @@ class Coordinator:
         result = await self.transact(reads=[keys.CATALOG_CHANGED])
         revision = result.get_revision(keys.CATALOG_CHANGED)
         if revision < known[1] or self._outdated_problem is not None:
-            await self._check_store_position(known)
+            await self._read_whole_catalog()
         if revision > self.catalog.position[1]:
             await self.refresh_catalog()
         self.catalog.record_confirmation(started_at)
 
     async def poll_catalog(self, changed_revision: int) -> None:
-        """Reread the catalog if CATALOG_CHANGED has a new revision; seed the members at first."""
+        """Update the catalog if CATALOG_CHANGED has a new revision; seed the members at first."""
         if changed_revision != self._polled_revision:
-            result = await self.store.read_cached([keys.CATALOG, keys.CATALOG_CHANGED])
-            self.catalog.apply_snapshot(result.records)
-            marker = result.records.get(keys.CATALOG_CHANGED)
-            self._polled_revision = marker.revision if marker else 0
+            result = await self.read_with_catalog(read=self.store.read_cached)
+            self._polled_revision = result.get_revision(keys.CATALOG_CHANGED)
         await self.seed_members()
 
     async def seed_members(self) -> None:

@@ -34,8 +34,7 @@ class FeatureLevel:
     async def record_level(self) -> None:
         """Raise the stored level to the one with which each member has been seen."""
         if self._catalog.feature_level < self.compute_common_level():
-            snapshot = await self._coordinator.transact(reads=[keys.CATALOG])
-            self._catalog.apply_snapshot(snapshot.records)
+            snapshot = await self._coordinator.read_with_catalog([keys.FEATURE_LEVEL, keys.MEMBERS])
             if self._catalog.feature_level < (level := self.compute_common_level()):
                 await self._coordinator.write_catalog(
                     {key: snapshot.get_revision(key) for key in (keys.FEATURE_LEVEL, keys.MEMBERS)},

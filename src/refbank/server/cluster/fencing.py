@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 
 from refbank.protocol.part_type_ids import create_replacement_error
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Position, decode_part_type, decode_tombstones
+from refbank.server.cluster.catalog import decode_part_type, decode_tombstones
 from refbank.server.cluster.coordinator import Coordinator, create_deletion_error
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
@@ -77,7 +77,7 @@ class FencedCoordinator(Coordinator):
     def __init__(
         self, parent: Coordinator, name: str, part_type_id: str, *, accepts_lost_id: bool = False
     ) -> None:
-        store: MetadataStore | None = parent._store
+        store: MetadataStore | None = parent.batched_store
         if store is not None:
             store = FencedStore(store, name, part_type_id, accepts_lost_id=accepts_lost_id)
         super().__init__(
@@ -85,5 +85,5 @@ class FencedCoordinator(Coordinator):
         )
         self._parent = parent
 
-    async def _check_store_position(self, known: Position) -> None:
-        await self._parent._check_store_position(known)  # which reports the problem
+    def _get_root(self) -> Coordinator:
+        return self._parent._get_root()

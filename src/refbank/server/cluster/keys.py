@@ -1,8 +1,8 @@
 """Every key of the metadata store.
 
 Keys below `catalog/` are small, and reach every node through heartbeats. Each write to one also
-writes CATALOG_CHANGED, which the voting nodes poll. They are deleted only together with a write to
-TOMBSTONES, after which nodes exchange the whole catalog.
+writes CATALOG_CHANGED, which the voting nodes poll, and most add to the log of catalog_log.py. They
+are deleted only together with a write to TOMBSTONES, after which nodes exchange the whole catalog.
 """
 
 CATALOG = "catalog/"
@@ -30,7 +30,8 @@ UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
 LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
 CREDENTIALS = "credentials/"
-CREDENTIAL_SUBJECTS = "credential-subjects/"  # in lowercase; serializes the check for similar ones
+CREDENTIAL_SUBJECTS = "credential-subjects/"  # in lowercase; the last issued spelling, or empty
+SUBJECTS_INDEXED = "credential-subjects-indexed"  # present once every credential has such a key
 PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
 DISK_RESETS = "disk-resets/"  # a node's key is written when its disk is found stale, or removed
 ORPHAN_MARKERS = "orphan-markers/"  # by node ID: whether the node holds orphans

@@ -5,7 +5,6 @@ from __future__ import annotations
 import logging
 import math
 import time
-from collections import Counter
 from collections.abc import Sequence
 from typing import Any
 
@@ -14,7 +13,7 @@ import msgspec
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.backups import Decision
-from refbank.protocol.layout_rules import check_new_name, choose_group
+from refbank.protocol.layout_rules import check_new_name
 from refbank.protocol.limits import MAX_PART_TYPE_COUNT, MAX_SHARD_COUNT, validate_name
 from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
 from refbank.protocol.part_type_ids import (
@@ -146,24 +145,22 @@ async def create_part_type(
         if await _delete_unused_part_type(coordinator, name, restored_id, revision):
             revision = None
     # The catalog may lack a deletion, so even an existing part type is read from a quorum.
-    snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
+    checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
+    snapshot = await coordinator.read_with_catalog(reads := [*checked_keys, keys.EPOCH])
     while (existing := decode_part_type(snapshot.records, name)) is None:
         if revision not in (None, _get_revision(snapshot, name)):
             raise _create_revision_error(name, revision)
-        catalog.apply_snapshot(snapshot.records)
         if restored_id is None:
             _check_new_part_type(name, catalog)
         tombstones = decode_tombstones(snapshot.records, name)
         identity = _select_identity(name, tombstones, restored_id, catalog.feature_level)
         resolved["group"] = select_group(coordinator, parameters.get("group"), bank_bytes)
         part_type = PartType(name=name, **resolved, **identity)
-        checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
         puts = {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold}
         if epoch := decode_epoch(snapshot.records):
             puts[keys.CREATION_EPOCHS + name] = b"%d" % epoch
-        await coordinator.write_catalog({k: snapshot.get_revision(k) for k in checked_keys}, puts)
-        snapshot = await coordinator.transact(reads=[keys.CATALOG, keys.LAST_PART_TYPE])
-    catalog.apply_snapshot(snapshot.records)
+        conditions = {k: snapshot.get_revision(k) for k in checked_keys}
+        snapshot = await coordinator.write_catalog(conditions, puts, reads=reads)
     for parameter, value in parameters.items():
         if getattr(existing, parameter) != value and (
             value is not None or parameter not in ("shard_count", "group")

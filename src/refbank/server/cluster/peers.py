@@ -15,6 +15,7 @@ import logging
 import math
 import random
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
@@ -25,17 +26,25 @@ from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.quorum import is_majority
-from refbank.server.cluster.catalog import MIN_FEATURE_LEVEL, Catalog, CatalogUpdate, Position
+from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL_0_6,
+    MIN_FEATURE_LEVEL,
+    Catalog,
+    CatalogUpdate,
+    Position,
+)
 from refbank.server.cluster.delays import DelayMonitor, compute_max_delay
 from refbank.server.cluster.heartbeat_tree import (
     INITIAL_CURSOR,
     Cursor,
-    TableChanges,
-    TableReplica,
-    VersionedTable,
+    StateChanges,
+    StateReplica,
+    StateTable,
     list_descendant_ids,
     list_parents,
 )
+from refbank.server.cluster.node_state import LoadedShards as LoadedShards
+from refbank.server.cluster.node_state import NodeState as NodeState
 from refbank.server.cluster.own_removal import OwnRemoval
 from refbank.server.concurrency import Signal, SingleFlight
 
@@ -43,6 +52,7 @@ T = TypeVar("T")
 
 HEARTBEAT_PATH = "/internal/heartbeats"
 HEARTBEAT_INTERVAL_SECONDS = 0.8
+MIN_HEARTBEAT_INTERVAL_SECONDS = 0.1  # while this node's state keeps changing
 LIVENESS_TIMEOUT_SECONDS = 2.5
 _RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to another parent
 _CALL_GRACE_SECONDS = 2.0
@@ -52,42 +62,14 @@ _ISOLATION_SECONDS = 10.0  # without a voter, after which a node accepts that it
 logger = logging.getLogger(__name__)
 
 
-class LoadedShards(msgspec.Struct, frozen=True, omit_defaults=True):
-    version: int
-    shards: tuple[int, ...]
-    stable_version: int | None = None  # as in Replica
-
-
-class NodeState(msgspec.Struct, frozen=True, kw_only=True):
-    node_id: str
-    boot_id: str  # changes with each start of the process
-    admitted: bool
-    can_score: bool
-    can_write: bool  # its disk is neither full nor stalled
-    can_load: bool  # it can write, and does not keep failing to load a head
-    core_count: int
-    shard_memory_bytes: int
-    loaded: dict[str, LoadedShards]
-    is_starting: bool = False  # it is compiling or loading its kernels
-    is_draining: bool = False  # it was asked to stop
-    has_role: bool = True  # False if the process started as a spare
-    feature_level: int = 0  # of its release
-    shard_limits: dict[str, int] = {}  # of the banks that do not fit on its disk whole
-    loading: dict[str, int] = {}  # the shards that it is about to hold, if more than `loaded`
-    members_revision: int = 0  # of its catalog
-    awaits_witnesses: bool = False  # see witness_wait.py
-    delay_seconds: float = 0.0  # of its disk or its link; see delays.py
-    has_link_delay: bool = False
-    upload_space_bytes: int | None = None  # on a storage node's disk; None in release 0.5.0
-    # The part types whose merge on this node is late, each with whether it lacks CPU time.
-    late_merges: dict[str, bool] = {}
-
-
 class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     state: NodeState
     position: Position
-    descendants: TableChanges[NodeState] | None = None  # sent to parents
+    descendants: StateChanges | None = None  # sent to parents
     relay_cursor: Cursor | None = None  # asks for the states of all nodes
+    # Once every node runs release 0.6.0, `state.loaded` is empty and these carry its changes.
+    own_changes: StateChanges | None = None
+    peer_cursor: Cursor | None = None  # of the sender's copy of the receiver's state
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -96,7 +78,9 @@ class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     catalog: CatalogUpdate | None = None
     catalog_age_seconds: float | None = None  # since a quorum confirmed it
     descendants_cursor: Cursor | None = None
-    relayed: TableChanges[NodeState] | None = None
+    relayed: StateChanges | None = None
+    own_changes: StateChanges | None = None  # as in Heartbeat
+    peer_cursor: Cursor | None = None
 
 
 def rank_members(members: Iterable[Member], key: str) -> list[Member]:
@@ -123,10 +107,13 @@ class Peers:
         # The parents that reach a voter, each with the cursor of its copy of `_descendants`.
         # The first one has answered for the longest time, and is the relay.
         self._uplinks: dict[str, Cursor] = {}
-        self._children: dict[str, TableReplica[NodeState]] = {}  # with their descendants
-        self._relayed, self._relayed_at = TableReplica[NodeState](), 0.0
-        self._descendants = VersionedTable[NodeState]()
-        self._live_states = VersionedTable[NodeState]()
+        self._children: dict[str, StateReplica] = {}  # with their descendants
+        self._relayed, self._relayed_at = StateReplica(), 0.0
+        self._descendants = StateTable()
+        self._live_states = StateTable()
+        self._own_state = StateTable()
+        self._peer_states: defaultdict[str, StateReplica] = defaultdict(StateReplica)
+        self._own_cursors: dict[str, Cursor] = {}  # of each peer's copy of `_own_state`
         self._round_started_at, self._outdated_until = time.monotonic(), 0.0
         self._voter_reached_at = -math.inf
         self._round_trip_seconds: dict[str, float] = {}  # of the last heartbeats in the group
@@ -217,30 +204,65 @@ class Peers:
         """Return the writable `members` that are not slow."""
         return [member for member in self.list_writable(members) if not self.is_slow(member)]
 
-    def answer_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
-        state, node_id = heartbeat.state, heartbeat.state.node_id
+    @property
+    def _sends_deltas(self) -> bool:
+        return self._catalog.feature_level >= FEATURE_LEVEL_0_6
+
+    def _encode_own_state(self, cursor: Cursor | None) -> tuple[NodeState, StateChanges | None]:
+        """A peer that has sent no `cursor` gets the whole state."""
+        state = self._get_own_state()
+        if cursor is None or not self._sends_deltas:
+            return state, None
+        self._own_state.replace_values({state.node_id: state})
+        changes = self._own_state.list_changes(cursor, splits_loaded=True)
+        return msgspec.structs.replace(state, loaded={}), changes
+
+    def _decode_peer_state(self, message: Heartbeat | HeartbeatReply) -> NodeState | None:
+        """Return None if the changes extend a copy that this node lacks, as after its restart."""
+        node_id = message.state.node_id
+        if message.peer_cursor is None:
+            self._own_cursors.pop(node_id, None)
+        else:
+            self._own_cursors[node_id] = message.peer_cursor
+        if (changes := message.own_changes) is None:
+            return message.state
+        replica = self._peer_states[node_id]
+        replica.apply_changes(changes)
+        state = replica.values.get(node_id) if replica.cursor[0] == changes.cursor[0] else None
+        return state if state is not None and state.node_id == node_id else None
+
+    def _record_sender(self, heartbeat: Heartbeat, state: NodeState) -> None:
+        node_id = state.node_id
         sender, previous = self._catalog.members.get(node_id), self._get_direct_state(node_id)
         if sender is None or not self._is_direct_peer(sender):
             self._direct[node_id] = (state, time.monotonic())
         elif previous:
             # Only a reply shows that this node can call the peer, so its liveness is unchanged.
             self._direct[node_id] = (state, self._direct[node_id][1])
+        if state != previous or (heartbeat.descendants and heartbeat.descendants.values):
+            self._update_tables()
+
+    def answer_heartbeat(self, heartbeat: Heartbeat) -> HeartbeatReply:
+        node_id, cursor = heartbeat.state.node_id, heartbeat.relay_cursor
         if heartbeat.descendants is None:
             self._children.pop(node_id, None)
         else:
-            self._children.setdefault(node_id, TableReplica()).apply_changes(heartbeat.descendants)
-        if state != previous or (heartbeat.descendants and heartbeat.descendants.values):
-            self._update_tables()
-        cursor = heartbeat.relay_cursor
+            self._children.setdefault(node_id, StateReplica()).apply_changes(heartbeat.descendants)
+        if (state := self._decode_peer_state(heartbeat)) is not None:
+            self._record_sender(heartbeat, state)
+        own_state, own_changes = self._encode_own_state(heartbeat.peer_cursor)
+        splits_loaded = own_changes is not None
         # After a rollback, the sender's catalog has lost heads, which this node cannot confirm.
         is_sender_ahead = heartbeat.position > self._catalog.position
         return HeartbeatReply(
-            state=self._get_own_state(),
+            state=own_state,
             reaches_voter=self._reaches_voter,
             catalog=self._catalog.create_update(heartbeat.position),
             catalog_age_seconds=None if is_sender_ahead else self._catalog.get_age_seconds(),
             descendants_cursor=self._children[node_id].cursor if heartbeat.descendants else None,
-            relayed=self._live_states.list_changes(cursor) if cursor else None,
+            relayed=cursor and self._live_states.list_changes(cursor, splits_loaded=splits_loaded),
+            own_changes=own_changes,
+            peer_cursor=self._peer_states[node_id].cursor if splits_loaded else None,
         )
 
     def _filter_descendants(
@@ -274,11 +296,15 @@ class Peers:
     async def _exchange_heartbeat(self, member: Member, is_uplink: bool) -> None:
         node_id = member.node_id
         cursor = self._uplinks.get(node_id, INITIAL_CURSOR)
+        own_state, own_changes = self._encode_own_state(self._own_cursors.get(node_id))
+        descendants = self._descendants.list_changes(cursor, splits_loaded=own_changes is not None)
         heartbeat = Heartbeat(
-            state=self._get_own_state(),
+            state=own_state,
             position=self._catalog.get_requested_position(),
-            descendants=self._descendants.list_changes(cursor) if is_uplink else None,
+            descendants=descendants if is_uplink else None,
             relay_cursor=self._relayed.cursor if is_uplink and self._is_relay(node_id) else None,
+            own_changes=own_changes,
+            peer_cursor=self._peer_states[node_id].cursor if self._sends_deltas else None,
         )
         sent_at = time.monotonic()
         try:
@@ -299,8 +325,14 @@ class Peers:
             return
         if member.group is not None and member.group == self.member.group:
             self._round_trip_seconds[node_id] = time.monotonic() - sent_at
-        has_changed = reply.state != self._get_direct_state(reply.state.node_id)
-        self._direct[reply.state.node_id] = (reply.state, time.monotonic())
+        if (state := self._decode_peer_state(reply)) is None:  # Another node has the address.
+            self._peer_states.pop(node_id, None)
+            self._uplinks.pop(node_id, None)
+            return
+        if own_changes and reply.peer_cursor and reply.peer_cursor[0] != own_changes.cursor[0]:
+            self.own_state_changed.notify()  # The peer has restarted, and needs the whole state.
+        has_changed = state != self._get_direct_state(state.node_id)
+        self._direct[state.node_id] = (state, time.monotonic())
         self._catalog.apply_peer_update(reply.catalog)
         is_applied = reply.catalog is None or self._catalog.position >= reply.catalog.position
         is_applied &= reply.state.members_revision == self._catalog.members_revision

@@ -406,6 +406,13 @@ def test_score_without_removed_rows_may_name_any_row_at_its_true_distance(cluste
     cluster.assert_caught("P3", "wrong distances")
 
 
+def test_only_a_distance_up_to_the_floor_may_be_an_upper_bound(cluster):
+    score = cluster.score_patches(row_slice=slice(1), distance_floor=1e6)
+    assert check_history(cluster.events).violations == []
+    cluster.replace_event(score, distance_floor=0.0)
+    cluster.assert_caught("P3", "wrong distances")
+
+
 def test_top_count_that_omits_the_maximum(cluster):
     score = cluster.score_patches(top_count=2 * ROW_COUNT - 1)
     distances = unpack_array(score.distances)

@@ -2,9 +2,13 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.scores import ScoreResult
+from refbank.protocol.transport import NodeUnreachableError
+from refbank.scoring.remote.fan_out import FanOut
+from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.station.calibration.calibrator import Calibrator
 
 
@@ -28,6 +32,40 @@ def test_client_keeps_exactly_the_distances_above_the_threshold(line):
     for threshold in (-1, np.nan, np.inf, "high"):
         with pytest.raises(InvalidInputError, match="threshold"):
             line.client.score_patches(line.part_type, patches, threshold=threshold)
+
+
+@pytest.mark.parametrize("path", ["replica", "gateway", "release 0.5.0"])
+def test_client_gives_upper_bounds_with_their_rows_up_to_the_threshold(line, monkeypatch, path):
+    async def fail_fan_out(*_):
+        raise NodeUnreachableError("no replica is reachable")
+
+    def check_query(self, patches, query, *arguments):
+        assert not query.with_upper_bounds
+        return score_patches(self, patches, query, *arguments)
+
+    line.create_part_type(20_000)
+    line.publish_vectors(line.sample_patches(20_000))
+    patches = line.sample_patches(800)
+    full = line.client.score_patches(line.part_type, patches)
+    rows = dict(zip(line.client.export_vector_ids(line.part_type), line.export_bank(), strict=True))
+    score_patches, get_route = FanOut.score_patches, RemoteScorer.get_route
+    if path == "gateway":
+        monkeypatch.setattr(FanOut, "score_patches", fail_fan_out)
+    elif path == "release 0.5.0":
+        monkeypatch.setattr(FanOut, "score_patches", check_query)
+        monkeypatch.setattr(
+            RemoteScorer, "get_route", lambda self: replace(get_route(self), has_channels=False)
+        )
+    for threshold in (float(np.median(full.distances)), 0.5):
+        result = line.client.score_patches(
+            line.part_type, patches, threshold=threshold, with_upper_bounds=True
+        )
+        is_above = full.distances > threshold
+        np.testing.assert_array_equal(result.distances[is_above], full.distances[is_above])
+        assert (full.distances <= result.distances).all()
+        assert (result.distances[~is_above] <= threshold).all()
+        expected = np.linalg.norm(patches - [rows[key] for key in result.vector_ids], axis=1)
+        np.testing.assert_allclose(result.distances, expected, rtol=1e-5)
 
 
 @pytest.mark.parametrize("scoring", ["cluster", "local"])

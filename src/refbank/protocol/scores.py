@@ -58,11 +58,13 @@ class ScoreQuery(
     # Ignore the removed rows that the scorer knows. With `threshold`, a patch within it then keeps
     # some row that covers it, not always the nearest.
     without_removed_rows: bool = False
+    # A patch within `threshold` keeps some row within it, and that row's distance, instead of NaN.
+    with_upper_bounds: bool = False
 
     @property
     def reported_threshold(self) -> float | None:
         """The result omits the distances up to it."""
-        return None if self.without_removed_rows else self.threshold
+        return None if self.without_removed_rows or self.with_upper_bounds else self.threshold
 
     @property
     def sufficient_distance(self) -> float:

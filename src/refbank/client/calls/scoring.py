@@ -47,6 +47,7 @@ class ScoringCalls(BaseCalls):
         channel: ChannelName = "latest",
         top_count: int | None = None,
         threshold: float | None = None,
+        with_upper_bounds: bool = False,
         excluded_vector_ids: ArrayLike | None = None,
         extractor_id: str | None = None,
         part_type_id: str | None = None,
@@ -61,7 +62,8 @@ class ScoringCalls(BaseCalls):
         Without `version`, it is that of `channel`, and never below one of that channel that this
         client has scored on or waited for.
         With `top_count`, only that many of the largest distances are computed, and with
-        `threshold` only those above it; the other patches get NaN and -1.
+        `threshold` only those above it; the other patches get NaN and -1. With `with_upper_bounds`,
+        a patch within `threshold` gets some row within it instead, not always the nearest.
         The default timeout is 30 seconds for each 8 MiB of patches.
         With `excluded_vector_ids` of shape (N,) or (N, 2), each patch ignores those rows.
         Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
@@ -79,6 +81,7 @@ class ScoringCalls(BaseCalls):
             digest=floor and floor[1],
             top_count=top_count,
             threshold=threshold,
+            with_upper_bounds=with_upper_bounds,
             extractor_id=extractor_id,
             part_type_id=part_type_id,
             without_removed_rows=without_removed_rows,

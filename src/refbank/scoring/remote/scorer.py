@@ -247,6 +247,9 @@ class RemoteScorer:
         options: CallOptions,
     ) -> ScoreResult:
         reshape_to_rows(patches, self.get_route().part_type.dimension, name="patches, as rows,")
+        if query.with_upper_bounds and not self.get_route().has_channels:
+            # A node of release 0.5.0 refuses the parameter. An exact distance is a bound too.
+            query = msgspec.structs.replace(query, threshold=None, with_upper_bounds=False)
         try:
             return await self._fan_out.score_patches(patches, query, excluded_ids, options)
         except UnavailableError as error:
@@ -277,6 +280,7 @@ class RemoteScorer:
     ) -> ScoreResult:
         parameters, chunks = msgspec.to_builtins(query), [*encode_array(patches)]
         parameters["without_removed_rows"] = 1 if query.without_removed_rows else None
+        parameters["with_upper_bounds"] = 1 if query.with_upper_bounds else None
         if excluded_ids is not None:
             parameters["excluded_count"] = excluded_ids.size
             chunks.append(excluded_ids.tobytes())

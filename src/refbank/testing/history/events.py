@@ -153,6 +153,7 @@ class Score(_Event, frozen=True, kw_only=True):
     top_count: int | None = None
     excluded_ids: bytes | None = None  # for each patch, the one or two vector IDs that it ignores
     without_removed_rows: bool = False  # The removal guard asks for any remaining row that is near.
+    distance_floor: float | None = None  # A distance up to it may be that of any row.
 
 
 class Verdict(_Event, frozen=True, kw_only=True):

@@ -47,6 +47,9 @@ def check_scores(scores: Sequence[Score], bank: Bank) -> Iterator[Violation]:
     for score, expected in zip(scores, blocks, strict=True):
         if score.without_removed_rows:
             expected = _compute_named_row_distances(score, bank)
+        elif score.distance_floor is not None:
+            is_bound = unpack_array(score.distances) <= np.float64(score.distance_floor)
+            expected = np.where(is_bound, _compute_named_row_distances(score, bank), expected)
         yield from _check_score(score, bank, expected)
 
 

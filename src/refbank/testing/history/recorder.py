@@ -225,6 +225,7 @@ class RecordingClient(Client):
                 top_count=options.get("top_count"),
                 excluded_ids=None if excluded_ids is None else pack_array(np.ravel(excluded_ids)),
                 without_removed_rows=options.get("without_removed_rows", False),
+                distance_floor=options["threshold"] if options.get("with_upper_bounds") else None,
             )
         )
         return result

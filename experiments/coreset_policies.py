@@ -14,7 +14,7 @@ from benchmarks.merging.coreset_workloads import CertifiedBank
 from refbank.coreset import (
     CoverageState,
     create_leaf_summary,
-    repair,
+    evictions,
     select_greedy,
     tree,
 )
@@ -55,12 +55,12 @@ class SampleSeededBank(CertifiedBank):
         return replace(create_leaf_summary(0, distances[ids]), vector_ids=ids)
 
 
-def _evict_later_endpoint(bank, first_ids, second_ids):
-    return first_ids, second_ids
+def _evict_later_endpoint(bank, first_slots, second_slots):
+    return first_slots, second_slots
 
 
-def _evict_earlier_endpoint(bank, first_ids, second_ids):
-    return second_ids, first_ids
+def _evict_earlier_endpoint(bank, first_slots, second_slots):
+    return second_slots, first_slots
 
 
 # Name -> (bank class, its options, a function that returns the context to run it in).
@@ -77,12 +77,12 @@ VARIANTS = {
     "evict later endpoint": (
         CertifiedBank,
         {},
-        lambda: patch.object(repair, "_order_endpoints", _evict_later_endpoint),
+        lambda: patch.object(evictions, "_order_endpoints", _evict_later_endpoint),
     ),
     "evict earlier endpoint": (
         CertifiedBank,
         {},
-        lambda: patch.object(repair, "_order_endpoints", _evict_earlier_endpoint),
+        lambda: patch.object(evictions, "_order_endpoints", _evict_earlier_endpoint),
     ),
     "re-reduce at the root": (RereducedBank, {}, nullcontext),
     "start from a random sample": (SampleSeededBank, {}, nullcontext),

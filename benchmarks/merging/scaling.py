@@ -93,7 +93,11 @@ def publish_batch(cluster, directory, create_upload, indices, options):
     last = max(receipts, key=lambda receipt: receipt.acknowledged_at)
     version = client.wait_until_published(last, timeout_seconds=TIMEOUT_SECONDS)
     seconds = time.monotonic() - started_at
-    return seconds, measure_cpu_seconds(client) - cpu_seconds, client.get_manifest(PART_TYPE, version)
+    return (
+        seconds,
+        measure_cpu_seconds(client) - cpu_seconds,
+        client.get_manifest(PART_TYPE, version),
+    )
 
 
 def measure_shape(shape, options):
@@ -119,7 +123,9 @@ def measure_shape(shape, options):
     ):
         dimension = create_upload(0).shape[1]
         cluster.create_client().create_part_type(PART_TYPE, dimension, options.capacity)
-        for stop, count in zip(np.cumsum(options.upload_counts), options.upload_counts, strict=True):
+        for stop, count in zip(
+            np.cumsum(options.upload_counts), options.upload_counts, strict=True
+        ):
             seconds, cpu_seconds, manifest = publish_batch(
                 cluster, Path(name), create_upload, range(stop - count, stop), options
             )

@@ -28,6 +28,7 @@ class CheckedBank:
         self.contributions, self.retracted_ids = [], set()
         self.member_ids = np.empty(0, np.int64)
         self.threshold, self.thread_count = 0.0, thread_count
+        self.max_reduced_count = np.inf
 
     @property
     def vectors(self):
@@ -49,7 +50,8 @@ class CheckedBank:
             create_leaf_summary(first_id + offset, distances[offset : offset + len(rows)])
             for offset, rows in zip(offsets, arrays, strict=False)
         ]
-        proposal = reduce_subtree(leaves, source, self.capacity, self.threshold) if leaves else None
+        options = self.capacity, self.threshold, 1, self.max_reduced_count
+        proposal = reduce_subtree(leaves, source, *options) if leaves else None
         return [self.state, indexes, source, distances, nearest_ids, proposal]
 
     def merge(self, *contributions, retracted_ids=()):

@@ -13,7 +13,9 @@ from refbank.coreset import (
     recompute_state,
     repair,
     repair_bank,
+    searches,
     select_greedy,
+    selection,
     sources,
     working_bank,
 )
@@ -57,10 +59,12 @@ def test_radius_is_within_certified_factor_of_optimum(
 
 
 @pytest.mark.parametrize("max_run_size", [8, 200, cells.MAX_RUN_SIZE])
+@pytest.mark.parametrize("max_ordered_count", [2, selection.MAX_ORDERED_COUNT])
 @pytest.mark.parametrize("seed", range(12))
 def test_random_histories_with_ties_retractions_and_capacity_changes(
-    create_bank, monkeypatch, seed, max_run_size
+    create_bank, monkeypatch, seed, max_run_size, max_ordered_count
 ):
+    monkeypatch.setattr(selection, "MAX_ORDERED_COUNT", max_ordered_count)
     monkeypatch.setattr(cells, "MAX_RUN_SIZE", max_run_size)
     monkeypatch.setattr(cells, "MAX_SMALL_RUN_COUNT", 2)
     rng = np.random.default_rng(seed)
@@ -181,7 +185,9 @@ def test_candidates_and_reads_are_bounded(create_bank, monkeypatch):
 
     monkeypatch.setattr(sources, "READ_BATCH_ROW_COUNT", 16)
     monkeypatch.setattr(sources.ArraySource, "read_vectors", read_checked_batch)
-    monkeypatch.setattr(repair, "MIN_CANDIDATE_LIMIT", 1)
+    monkeypatch.setattr(searches, "MAX_BATCH_BYTES", 16 * 3 * 4)
+    monkeypatch.setattr(selection, "MAX_ORDERED_COUNT", 1)
+    monkeypatch.setattr(repair, "_MIN_CANDIDATE_LIMIT", 1)
     rng, bank = np.random.default_rng(0), create_bank(25)
     bank.merge(*rng.random((9, 100, 3)))
     bank.merge(retracted_ids=bank.member_ids.tolist())

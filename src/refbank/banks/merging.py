@@ -94,18 +94,19 @@ def run_merge_task(
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
     indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
     distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
+    options = reader, task.capacity, threshold, thread_count, task.max_reduced_count
     if child_outputs:
         children = [
             Summary.from_arrays(read_segment(blobs, d, _OUTPUT_KIND)) for d in child_outputs
         ]
-        summary = merge_summaries(children, reader, task.capacity, threshold, thread_count)
+        summary = merge_summaries(children, *options)
     else:
         parts = np.split(distances, np.cumsum(table["row_count"])[:-1])
         leaves = [
             create_leaf_summary(leaf.first_vector_id, part)
             for leaf, part in zip(task.leaves, parts, strict=True)
         ]
-        summary = reduce_subtree(leaves, reader, task.capacity, threshold, thread_count)
+        summary = reduce_subtree(leaves, *options)
     return write_segment(
         blobs,
         _OUTPUT_KIND,
@@ -134,6 +135,14 @@ def _read_task_outputs(
             f"task_outputs score {len(ids)} vectors; expected the {len(new_ids)} new ones in order"
         )
     return distances, nearest_ids, Summary.from_arrays(output)
+
+
+def _list_level_radii(root: Summary | None, capacity: int, coverage_radius: float) -> list[float]:
+    """If the root's summary exceeds the capacity, the repair was the top level's reduction."""
+    if root is None:
+        return []
+    *radii, top_radius = root.level_radii.tolist()
+    return [*radii, coverage_radius if len(root.vector_ids) > capacity else top_radius]
 
 
 def _can_adopt(compaction: Compaction, store: PartTypeStore, base: Manifest) -> bool:
@@ -281,7 +290,7 @@ def build_draft(
     binding = compute_binding(rows_digest, previous_digest, chunk_digest)
     level_radii = zip_longest(
         base.level_radii if base and base.version == version else (),
-        proposal.level_radii.tolist() if proposal else (),
+        _list_level_radii(proposal, part_type.capacity, result.coverage_radius),
         fillvalue=0.0,
     )
     manifest = Manifest(

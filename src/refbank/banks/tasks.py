@@ -16,6 +16,8 @@ from refbank.protocol.messages import PartType
 FAN_IN = 4  # equals refbank.coreset.FAN_IN, whose import loads Numba
 # A subtree with at most this many input values is one task: 65,536 rows of 256 dimensions.
 MAX_TASK_VALUE_COUNT = 2**24
+# The exact reduction hardly divides, so a larger merge leaves its reduction to the root.
+MAX_REDUCED_VALUE_COUNT = 2**24
 
 
 class Leaf(msgspec.Struct, frozen=True, array_like=True):
@@ -43,6 +45,7 @@ class MergeTask(msgspec.Struct, frozen=True, kw_only=True):
     capacity: int
     base_digest: str | None
     leaves: tuple[Leaf, ...]
+    max_reduced_count: int = 2**62  # rows of one merge; release 0.5.0 sends no limit
 
     def list_blobs(self) -> list[str]:
         """Return the contribution blobs that the task reads."""
@@ -84,6 +87,7 @@ def plan_merge_tasks(
             capacity=part_type.capacity,
             base_digest=base.digest if base else None,
             leaves=tuple(subset),
+            max_reduced_count=MAX_REDUCED_VALUE_COUNT // part_type.dimension,
         )
         value_count = part_type.dimension * sum(leaf.row_count for leaf in subset)
         if len(subset) == 1 or value_count <= MAX_TASK_VALUE_COUNT:

@@ -1,5 +1,6 @@
 """Farthest-first selection, the merge tree and the coverage certificate. No I/O."""
 
+from refbank.coreset.compilation import compile_kernels
 from refbank.coreset.greedy import GreedyResult, extend_greedy, select_greedy
 from refbank.coreset.repair import RepairResult, recompute_state, repair_bank
 from refbank.coreset.sources import ArraySource, VectorSource
@@ -20,6 +21,7 @@ __all__ = [
     "RepairResult",
     "Summary",
     "VectorSource",
+    "compile_kernels",
     "create_leaf_summary",
     "extend_greedy",
     "merge_summaries",

@@ -3,16 +3,21 @@
 from __future__ import annotations
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 
-from refbank.coreset.sources import VectorSource, read_batches
+from refbank.coreset.searches import IndexedRows, RowSet, Search, Searcher
 from refbank.coreset.state import Assignments, find_positions
-from refbank.search import ExactIndex, search_indexes
+from refbank.search import ExactIndex
 from refbank.vectors import VectorIds
 
 SEGMENT_SIZE_RATIO = 4  # an added segment absorbs its successors until it is this much larger
+# Absorbing costs a build, and a second search by each vector that has seen the absorbed rows. So a
+# segment of this size stays as it is, unless there are many.
+MIN_KEPT_ROW_COUNT, MAX_KEPT_SEGMENT_COUNT = 2**14, 8
+MIN_LIVE_FRACTION = 0.55  # Below a half, `ExactIndex.update` would train an index in full.
 
 
 @dataclass
@@ -21,16 +26,23 @@ class _Segment:
 
     member_ids: VectorIds  # ascending
     epoch: int  # of the latest insertion among the rows; 0 for rows of the initial bank
-    index: ExactIndex | None = None
-    removed_ids: list[VectorIds] = field(default_factory=list)  # rows that `index` still holds
+    row_set: RowSet | None = None
+
+    def get_row_set(self, query_count: int) -> RowSet:
+        count = len(self.member_ids)
+        if self.row_set is None or count < MIN_LIVE_FRACTION * len(self.row_set.rows.vector_ids):
+            # Later rounds rescore about as many vectors as the segment has rows.
+            rows = IndexedRows(self.member_ids, query_count + count)
+            self.row_set = RowSet(rows, self.member_ids[:0])
+        return self.row_set
 
 
 class BankIndexes:
-    def __init__(
-        self, indexes: Sequence[ExactIndex], source: VectorSource, thread_count: int
-    ) -> None:
-        self._source, self._thread_count = source, thread_count
-        self._segments = [_Segment(index.get_row_ids(), 0, index) for index in indexes]
+    def __init__(self, indexes: Sequence[ExactIndex], searcher: Searcher) -> None:
+        self.searcher, self._segments = searcher, list[_Segment]()
+        for index in indexes:
+            ids = index.get_row_ids()
+            self._segments.append(_Segment(ids, 0, RowSet(IndexedRows(ids, index=index), ids[:0])))
         self.epoch = self.rescored_count = 0
 
     def get_row_ids(self) -> VectorIds:
@@ -38,12 +50,22 @@ class BankIndexes:
         ids = [segment.member_ids for segment in self._segments]
         return np.sort(np.concatenate([np.empty(0, np.int64), *ids]))
 
-    def insert_rows(self, vector_ids: VectorIds) -> None:
+    def _may_absorb_last(self, added_count: int) -> bool:
+        sizes = [len(segment.member_ids) for segment in self._segments if segment.epoch]
+        if not sizes or sizes[-1] > SEGMENT_SIZE_RATIO * added_count:
+            return False
+        return sizes[-1] < MIN_KEPT_ROW_COUNT or len(sizes) > MAX_KEPT_SEGMENT_COUNT
+
+    def insert_rows(self, vector_ids: VectorIds, superset: IndexedRows | None = None) -> None:
+        """The index of `superset`, which a search has built, serves for `vector_ids` too."""
         self.epoch += 1
-        while self._segments:
-            last = self._segments[-1]
-            if last.epoch == 0 or len(last.member_ids) > SEGMENT_SIZE_RATIO * len(vector_ids):
-                break
+        is_indexed = superset is not None and len(vector_ids) >= MIN_KEPT_ROW_COUNT
+        if superset and is_indexed and len(self._segments) <= 2 * MAX_KEPT_SEGMENT_COUNT:
+            ids = np.sort(vector_ids)
+            others = np.delete(superset.vector_ids, find_positions(superset.vector_ids, ids))
+            self._segments.append(_Segment(ids, self.epoch, RowSet(superset, others)))
+            return
+        while self._may_absorb_last(len(vector_ids)):
             vector_ids = np.concatenate([self._segments.pop().member_ids, vector_ids])
         self._segments.append(_Segment(np.sort(vector_ids), self.epoch))
 
@@ -52,43 +74,26 @@ class BankIndexes:
         for segment in self._segments:
             positions = find_positions(segment.member_ids, vector_ids)
             if len(positions := positions[positions >= 0]):
-                segment.removed_ids.append(segment.member_ids[positions])
+                if segment.row_set is not None:
+                    rows, removed_ids = segment.row_set
+                    removed_ids = np.append(removed_ids, segment.member_ids[positions])
+                    segment.row_set = RowSet(rows, removed_ids)
                 segment.member_ids = np.delete(segment.member_ids, positions)
 
     def improve_assignments(
-        self, assignments: Assignments, after_epoch: int, *, excludes_self: bool = False
+        self, assignments: Assignments, epochs: NDArray[np.int32], *, excludes_self: bool = False
     ) -> None:
-        """Assign each of the ascending vectors to any nearer row of a later epoch, in place."""
-        segments = [s for s in self._segments if s.epoch > after_epoch and len(s.member_ids)]
-        for batch, vectors in read_batches(self._source, assignments.vector_ids):
-            ids, covering_ids, bounds = assignments.select(batch)
-            distances, nearest_ids = search_indexes(
-                [self._prepare_index(segment, len(assignments.vector_ids)) for segment in segments],
-                vectors,
-                upper_bounds=bounds,
-                excluded_row_ids=ids if excludes_self else None,
-                thread_count=self._thread_count,
-            )
-            is_nearer = distances < bounds
-            bounds[is_nearer], covering_ids[is_nearer] = (
-                distances[is_nearer],
-                nearest_ids[is_nearer],
-            )
-        self.rescored_count += len(assignments.vector_ids)
-
-    def _prepare_index(self, segment: _Segment, query_count: int) -> ExactIndex:
-        if segment.index is None:
-            segment.index = ExactIndex.build(
-                self._source.read_vectors(segment.member_ids),
-                row_ids=segment.member_ids,
-                thread_count=self._thread_count,
-                # Later rounds rescore about as many vectors as the segment has rows.
-                expected_query_count=query_count + len(segment.member_ids),
-            )
-        elif segment.removed_ids:
-            no_vectors = np.empty((0, segment.index.dimension), np.float32)
-            segment.index = segment.index.update(
-                no_vectors, [], np.concatenate(segment.removed_ids), thread_count=self._thread_count
-            )
-        segment.removed_ids.clear()
-        return segment.index
+        """Assign each of the ascending vectors to any nearer row after its epoch, in place."""
+        ids, covering_ids, bounds = assignments
+        segments = [segment for segment in self._segments if len(segment.member_ids)]
+        firsts = np.searchsorted([segment.epoch for segment in segments], epochs, side="right")
+        groups, searches = [], []
+        for first in np.flatnonzero(np.bincount(firsts)[: len(segments)]).tolist():
+            groups.append(group := np.flatnonzero(firsts == first))
+            row_sets = tuple(segment.get_row_set(len(ids)) for segment in segments[first:])
+            searches.append(Search(row_sets, ids[group], bounds[group], excludes_self))
+        for group, found in zip(groups, self.searcher.run_searches(searches), strict=True):
+            is_nearer = found.distances < bounds[group]
+            bounds[group[is_nearer]] = found.distances[is_nearer]
+            covering_ids[group[is_nearer]] = found.vector_ids[is_nearer]
+        self.rescored_count += len(ids)

@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from refbank.coreset.members import MemberTable
+from refbank.coreset.members import MemberTable, sort_ids
 from refbank.coreset.state import Assignments, CoverageState, Indices, Members, Run, RunWriter
 from refbank.errors import RefbankError
 
@@ -73,7 +73,7 @@ class CellStore:
 
     def store_assignments(self, assignments: Assignments) -> None:
         """Add `assignments`, whose covering rows must be members, to their cells."""
-        assignments = assignments.select(np.argsort(assignments.covering_ids, kind="stable"))
+        assignments = assignments.select(sort_ids(assignments.covering_ids)[1])
         starts = np.flatnonzero(np.diff(assignments.covering_ids, prepend=-1))
         columns = self._members.columns
         slots = self._members.find_slots(assignments.covering_ids[starts])
@@ -94,7 +94,7 @@ class CellStore:
         while sum(run.live_count for run in combined) > MAX_RUN_SIZE:
             del combined[0]
         assignments = Assignments.concatenate([self._take_run(run) for run in combined])
-        self._append_run(assignments.select(np.argsort(assignments.covering_ids, kind="stable")))
+        self._append_run(assignments.select(sort_ids(assignments.covering_ids)[1]))
 
     def _take_run(self, run: Run) -> Assignments:
         assignments = self.runs.pop(run.number).reader.read_assignments(None)

@@ -11,11 +11,11 @@ from refbank.vectors import VectorIds
 _SAMPLE_STRIDE = 64
 
 
-def _sort_ids(vector_ids: VectorIds) -> tuple[VectorIds, Indices]:
-    """Return the ascending `vector_ids`, and the original index of each."""
+def sort_ids(vector_ids: VectorIds) -> tuple[VectorIds, Indices]:
+    """Return the ascending `vector_ids`, and the original index of each. The sort is stable."""
     index_bits = len(vector_ids).bit_length()
     if int(vector_ids.max(initial=0)).bit_length() + index_bits > 63:
-        indices = np.argsort(vector_ids)
+        indices = np.argsort(vector_ids, kind="stable")
         return vector_ids[indices], indices
     # Sorting both as one int64 is five times as fast as `argsort`.
     keys = vector_ids << index_bits | np.arange(len(vector_ids))
@@ -28,7 +28,7 @@ class MemberTable:
         self.columns = Members._make(column.copy() for column in members)
         self._free_slots = np.flatnonzero(members.vector_ids < 0)
         # Ascending vector IDs with their slots: of the initial rows, and of the inserted rows.
-        self._lookups = [_sort_ids(members.vector_ids), (np.empty(0, np.int64),) * 2]
+        self._lookups = [sort_ids(members.vector_ids), (np.empty(0, np.int64),) * 2]
 
     @property
     def count(self) -> int:
@@ -36,8 +36,8 @@ class MemberTable:
 
     def find_slots(self, vector_ids: VectorIds) -> Indices:
         """Return the slot of each of `vector_ids`; -1 if it is not a member."""
-        order = np.argsort(vector_ids)  # Ascending keys avoid most cache misses.
-        keys, result = vector_ids[order], np.full(len(vector_ids), -1)
+        keys, order = sort_ids(vector_ids)  # Ascending keys avoid most cache misses.
+        result = np.full(len(vector_ids), -1)
         for sorted_ids, sorted_slots in self._lookups:
             if len(sorted_ids):
                 slots = sorted_slots[np.searchsorted(sorted_ids[:-1], keys)]

@@ -7,19 +7,25 @@ R <= (1 + epsilon) * s. docs/proofs/coverage.md proves the resulting factor and 
 
 from __future__ import annotations
 
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from refbank.coreset.certificate import compute_radius, compute_separation, find_closest_members
-from refbank.coreset.greedy import extend_greedy, find_largest
-from refbank.coreset.sources import (
-    READ_BATCH_ROW_COUNT,
-    VectorSource,
-    read_batches,
+from refbank.coreset import selection
+from refbank.coreset.candidates import (
+    Candidates,
+    draw_sample,
+    find_swap_distances,
+    select_candidates,
 )
+from refbank.coreset.certificate import compute_radius, compute_separation
+from refbank.coreset.evictions import choose_evictions
+from refbank.coreset.searches import LocalSearcher, Searcher
+from refbank.coreset.sources import READ_BATCH_ROW_COUNT, VectorSource, read_batches
 from refbank.coreset.state import (
     Assignments,
     CoverageState,
@@ -35,9 +41,20 @@ from refbank.errors import InvalidInputError, RefbankError
 from refbank.search import ExactIndex
 from refbank.vectors import Distances, VectorIds, Vectors
 
-# A round holds the vectors of at most max(capacity + 1, this many) candidates in memory.
-MIN_CANDIDATE_LIMIT = 1 << 18
+_GROWTH_FACTOR = 3  # candidates of one round for each row that the bank has
+_CANDIDATES_PER_EVICTION = 2
+_MIN_CANDIDATE_LIMIT = 1 << 18  # The limit of a round is otherwise the capacity.
 _EVICTION_STEP_DIVISOR = 8
+_NO_IDS = np.empty(0, np.int64)
+
+
+class RepairProgress(NamedTuple):
+    row_count: int
+    inserted_count: int  # in this repair
+    radius: float  # the least distance at which the last round inserted; it falls towards R
+
+
+ProgressReporter = Callable[[RepairProgress], None]
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,6 +82,8 @@ def repair_bank(
     retracted_vector_ids: ArrayLike = (),
     write_run: RunWriter = MemoryRun,
     thread_count: int = 1,
+    searcher: Searcher | None = None,
+    report_progress: ProgressReporter = lambda _: None,
 ) -> RepairResult:
     """Return a certified bank over the vectors of `state` and the new vectors. No input changes.
 
@@ -72,11 +91,12 @@ def repair_bank(
     `state.vector_count` on, and `new_distances` and `new_nearest_ids` are their search results
     in that bank: (inf, -1) if it is empty, or for a retracted vector. The vectors of `proposal`, a
     summary of new vectors against the same bank, are inserted first. Inputs from another bank
-    raise `RefbankError`.
+    raise `RefbankError`. The result depends neither on `searcher` nor on `thread_count`.
     """
     retracted_ids = np.asarray(retracted_vector_ids, np.int64)
     _check_arguments(state, new_distances, new_nearest_ids, retracted_ids, capacity, epsilon)
-    bank = WorkingBank(state, bank_indexes, source, write_run, thread_count)
+    searcher = searcher or LocalSearcher(source, thread_count)
+    bank = WorkingBank(state, bank_indexes, source, write_run, thread_count, searcher)
     if not np.array_equal(indexed_ids := bank.indexes.get_row_ids(), state.get_member_ids()):
         raise RefbankError(
             f"bank_indexes hold {len(indexed_ids)} rows, which are not the "
@@ -91,7 +111,7 @@ def repair_bank(
 
     if len(retracted_ids):
         bank.retract_vectors(retracted_ids)
-    repair = _Repair(bank, capacity, epsilon)
+    repair = _Repair(bank, capacity, epsilon, report_progress)
     repair.evict_surplus()
     if proposal is not None:
         repair.insert_proposal(proposal)
@@ -128,7 +148,8 @@ def recompute_state(
     member_ids = index.get_row_ids()
     members = Members.create_free(len(member_ids))._replace(vector_ids=member_ids)
     state = replace(CoverageState.create_empty(), members=members)
-    bank = WorkingBank(state, [index], source, write_run, thread_count)
+    searcher = LocalSearcher(source, thread_count)
+    bank = WorkingBank(state, [index], source, write_run, thread_count, searcher)
     if len(retracted_vector_ids):
         bank.retract_vectors(retracted_vector_ids)
     bank.rescore_members(np.arange(len(member_ids)))
@@ -144,10 +165,14 @@ def recompute_state(
 
 
 class _Repair:
-    def __init__(self, bank: WorkingBank, capacity: int, epsilon: float) -> None:
+    def __init__(
+        self, bank: WorkingBank, capacity: int, epsilon: float, report_progress: ProgressReporter
+    ) -> None:
         self._bank, self._capacity, self._slack = bank, capacity, 1 + epsilon
+        self._report_progress = report_progress
         self._cell_count = 1  # to load next
-        self.round_count = 0
+        self._candidate_factor = 1.0  # for each free row
+        self.round_count = self._inserted_count = 0
 
     @property
     def _free_count(self) -> int:
@@ -166,21 +191,27 @@ class _Repair:
             count = min(
                 -self._free_count, max(self._bank.members.count // _EVICTION_STEP_DIVISOR, 1)
             )
-            evicted_ids, _ = self._choose_evictions(np.full(count, np.inf))
+            evicted_ids, _ = choose_evictions(self._bank, np.full(count, np.inf), self._slack)
             self._bank.swap_members(Assignments.concatenate([]), evicted_ids)
 
+    def _find_resident(self, vector_ids: VectorIds) -> Indices:
+        positions = find_positions(self._bank.resident.vector_ids, vector_ids)
+        return positions[positions >= 0]
+
     def insert_proposal(self, proposal: Summary) -> None:
-        resident = self._bank.resident
-        positions = find_positions(resident.vector_ids, proposal.vector_ids)
-        positions = positions[positions >= 0]
+        """Fill the free rows from `proposal`, or else swap in one batch of it."""
+        resident, positions = self._bank.resident, self._find_resident(proposal.vector_ids)
         # A retraction of a proposed vector or of its covering row invalidates the recorded order.
         is_current = np.array_equal(resident.distances[positions], proposal.bank_distances)
         if len(proposal.selection_distances) and is_current:
             ids = proposal.selection_covering_ids
             ids = np.where(ids >= 0, ids, resident.covering_ids[positions])
             self._insert_prefix(Assignments(proposal.vector_ids, ids, proposal.selection_distances))
-        else:
-            self._insert_uncovered(np.sort(positions), self._compute_threshold())
+            return
+        ids = np.sort(proposal.vector_ids)
+        while self._insert_uncovered(self._find_resident(ids), self._compute_threshold()):
+            if self._free_count == 0:
+                return
 
     def run_round(self) -> bool:
         """Insert uncovered vectors, or load cells that may hold some. Return False if done."""
@@ -200,123 +231,102 @@ class _Repair:
 
     def _insert_uncovered(self, positions: Indices, threshold: float) -> bool:
         """Insert some resident vectors at `positions`. Return False if none exceeds `threshold`."""
-        count, evicted_ids = self._free_count, np.empty(0, np.int64)
-        if count == 0:
-            # Selection only lowers distances, so no more swaps than these can be improvements.
-            distances = self._find_largest_distances(positions, threshold)
-            evicted_ids, pair_distance = self._choose_evictions(distances)
-            if len(evicted_ids) == 0:
-                return False
-            count, threshold = len(evicted_ids), max(threshold, self._slack * pair_distance)
-        candidates = self._select_candidates(positions, threshold)
-        if len(candidates.vector_ids) == 0:
+        positions = positions[self._bank.resident.distances[positions] > threshold]
+        if len(positions) == 0:
             return False
-        if threshold == 0 and len(candidates.vector_ids) <= self._free_count:
-            self._insert_distinct(candidates)
+        if self._free_count == 0:
+            inserted_count = self._swap_rows(positions, threshold)
+        elif threshold == 0 and len(positions) <= self._free_count:
+            inserted_count = self._insert_distinct(positions)
         else:
-            self._insert_farthest(candidates, count, threshold, evicted_ids)
-        self.round_count += 1
-        return True
+            inserted_count = self._fill_rows(positions, threshold)
+        self.round_count += inserted_count > 0
+        return inserted_count > 0
 
-    def _find_largest_distances(self, positions: Indices, threshold: float) -> Distances:
-        """Return the exact distances, descending, that exceed the member distance of their rank."""
-        bank, distances = self._bank, self._bank.resident.distances
-        if len(positions := positions[distances[positions] > threshold]) == 0:
-            return np.empty(0)
-        slots = bank.members.find_least_distant(len(positions))
-        member_distances = bank.members.columns.distances[slots]
-        member_distances = member_distances[member_distances < distances[positions].max()]
-        limits, window_size = np.maximum(self._slack * member_distances, threshold), 0
-        while True:
-            positions = positions[np.argsort(-distances[positions], kind="stable")]
-            count = int(np.count_nonzero(distances[positions[: len(limits)]] > limits))
-            if not bank.find_stale(positions[:count]).any():
-                return distances[positions[:count]]
-            window_size = max(2 * window_size, count)
-            bank.rescore_resident(np.sort(positions[:window_size]))
+    def _limit_candidates(self, count: float) -> int:
+        """A round holds its candidates' vectors in memory."""
+        return max(
+            int(min(count, max(self._capacity, _MIN_CANDIDATE_LIMIT))), selection.MAX_ORDERED_COUNT
+        )
 
-    def _select_candidates(self, positions: Indices, threshold: float) -> Assignments:
-        """Return the farthest vectors beyond `threshold`, with exact distances."""
-        bank, distances = self._bank, self._bank.resident.distances
-        bank.rescore_resident(positions[distances[positions] > threshold])
-        positions = positions[distances[positions] > threshold]
-        limit = max(self._capacity + 1, MIN_CANDIDATE_LIMIT)
-        return bank.resident.select(positions[find_largest(distances[positions], limit)])
+    # Each of the next four methods returns the number of vectors that it has inserted.
 
-    def _insert_distinct(self, candidates: Assignments) -> None:
+    def _fill_rows(self, positions: Indices, threshold: float) -> int:
+        bank, free_count = self._bank, self._free_count
+        # If the vectors beyond some distance fit the free rows, then the final separation is at
+        # most that distance, and no pair that is farther apart is evicted again.
+        count = max(free_count, selection.MAX_ORDERED_COUNT) * self._candidate_factor
+        # Far from a small bank, most of them would be near each other, so it takes a sample.
+        sample_count = self._limit_candidates(_GROWTH_FACTOR * bank.members.count)
+        candidates = Candidates(Assignments.concatenate([]), threshold)
+        if (share := sample_count / min(count, len(positions))) < 1:
+            sample = positions[draw_sample(bank.resident.vector_ids[positions], share)]
+            candidates = select_candidates(bank, sample, sample_count, threshold)
+        if len(candidates.assignments.vector_ids) == 0:
+            candidates = select_candidates(
+                bank, positions, self._limit_candidates(count), threshold
+            )
+        if inserted_count := self._insert_separated(candidates, free_count):
+            # More candidates make up for most of those that are not selected, such as copies.
+            ratio = len(candidates.assignments.vector_ids) / inserted_count
+            factor = max(1.0 if share < 1 else math.sqrt(ratio), ratio / 2)
+            self._candidate_factor = min(factor, 2 * self._candidate_factor)
+        return inserted_count
+
+    def _swap_rows(self, positions: Indices, threshold: float) -> int:
+        # Selection only lowers distances, so no more swaps than these can be improvements.
+        distances = find_swap_distances(self._bank, positions, threshold, self._slack)
+        evicted_ids, pair_distance = choose_evictions(self._bank, distances, self._slack)
+        if len(evicted_ids) == 0:
+            return 0
+        count = self._limit_candidates(_CANDIDATES_PER_EVICTION * len(evicted_ids))
+        threshold = max(threshold, self._slack * pair_distance)
+        candidates = select_candidates(self._bank, positions, count, threshold)
+        return self._insert_separated(candidates, len(evicted_ids), evicted_ids)
+
+    def _insert_distinct(self, positions: Indices) -> int:
         """Insert the first of each group of equal hashes. A collision only postpones the others."""
         bank = self._bank
+        candidates, _ = select_candidates(bank, positions, len(positions), 0.0)
+        if len(candidates.vector_ids) == 0:
+            return 0
         batches = read_batches(bank.source, candidates.vector_ids)
         hashes = np.concatenate([hash_vectors(vectors) for _, vectors in batches])
         inserted = candidates.select(np.sort(np.unique(hashes, return_index=True)[1]))
-        bank.swap_members(inserted, np.empty(0, np.int64))
+        bank.swap_members(inserted, _NO_IDS)
+        self._record_insertions(len(inserted.vector_ids), 0.0)
         bank.rescore_members(bank.members.find_slots(inserted.vector_ids), bank.indexes.epoch - 1)
+        return len(inserted.vector_ids)
 
-    def _insert_farthest(
-        self, candidates: Assignments, count: int, threshold: float, evicted_ids: VectorIds
-    ) -> None:
-        bank, vector_ids = self._bank, candidates.vector_ids
-        greedy = extend_greedy(
-            bank.source.read_vectors(vector_ids),
-            candidates.distances,
-            count,
-            threshold,
-            thread_count=bank.thread_count,
+    def _insert_separated(
+        self, candidates: Candidates, count: int, evicted_ids: VectorIds = _NO_IDS
+    ) -> int:
+        """Insert up to `count` of `candidates`, each in place of one of any `evicted_ids`."""
+        bank, (assignments, floor) = self._bank, candidates
+        if len(assignments.vector_ids) == 0:
+            return 0
+        selected, covered, rows = selection.select_separated(
+            assignments, count, floor, bank.source, bank.indexes.searcher, bank.thread_count
         )
-        selected = greedy.selected_indices
-        covering = greedy.covering_indices.copy()
-        covering[selected] = greedy.selection_covering_indices
-        covering_ids = np.where(covering >= 0, vector_ids[covering], candidates.covering_ids)
-        bank.swap_members(
-            Assignments(vector_ids[selected], covering_ids[selected], greedy.selection_distances),
-            evicted_ids[: len(selected)],
-        )
-        # Where the covering row is in the bank, it is the nearest: the bank is a subset of the
-        # rows that the selection compared with.
-        is_exact = bank.members.find_slots(covering_ids) >= 0
-        is_exact[selected] = False
-        bank.record_exact(Assignments(vector_ids, covering_ids, greedy.distances).select(is_exact))
+        bank.swap_members(selected, evicted_ids[: len(selected.vector_ids)], rows)
+        bank.record_covering_rows(covered)
+        self._record_insertions(len(selected.vector_ids), float(selected.distances[-1]))
+        return len(selected.vector_ids)
 
     def _insert_prefix(self, sequence: Assignments) -> None:
         """Insert a farthest-first sequence into the free rows, then while a swap improves."""
         self.round_count += 1
-        evicted_ids, _ = self._choose_evictions(sequence.distances[self._free_count :])
+        swap_distances = sequence.distances[self._free_count :]
+        evicted_ids, _ = choose_evictions(self._bank, swap_distances, self._slack)
         inserted = sequence.select(slice(self._free_count + len(evicted_ids)))
         self._bank.swap_members(inserted, evicted_ids)
+        self._record_insertions(len(inserted.vector_ids), inserted.distances.min(initial=np.inf))
 
-    def _choose_evictions(self, insertion_distances: Distances) -> tuple[VectorIds, float]:
-        """Return one endpoint of a close pair for each leading insertion that is farther apart.
-
-        The second result is the distance of the last such pair.
-        """
-        bank = self._bank
-        if len(insertion_distances) == 0:
-            return np.empty(0, np.int64), 0.0
-        slots = find_closest_members(bank, 2 * len(insertion_distances))
-        pairs = bank.members.columns.select(slots)
-        evicted_ids, kept_ids = _order_endpoints(bank, pairs.vector_ids, pairs.neighbor_ids)
-        evicted: dict[int, None] = {}
-        pair_distance = 0.0
-        for evicted_id, kept_id, distance in zip(
-            evicted_ids.tolist(), kept_ids.tolist(), pairs.distances.tolist(), strict=True
-        ):
-            if not insertion_distances[len(evicted)] > self._slack * distance:
-                break
-            if evicted_id not in evicted and kept_id not in evicted:
-                evicted[evicted_id], pair_distance = None, distance
-                if len(evicted) == len(insertion_distances):
-                    break
-        return np.fromiter(evicted, np.int64), pair_distance
-
-
-def _order_endpoints(
-    bank: WorkingBank, first_ids: VectorIds, second_ids: VectorIds
-) -> tuple[VectorIds, VectorIds]:
-    """Return the endpoint to evict and the endpoint to keep: the one that covers more vectors."""
-    first_counts, second_counts = np.split(bank.count_covered(np.append(first_ids, second_ids)), 2)
-    keeps_first = first_counts > second_counts
-    evicted_ids = np.where(keeps_first, second_ids, first_ids)
-    return evicted_ids, np.where(keeps_first, first_ids, second_ids)
+    def _record_insertions(self, count: int, distance: float) -> None:
+        self._inserted_count += count
+        self._report_progress(
+            RepairProgress(self._bank.members.count, self._inserted_count, float(distance))
+        )
 
 
 def hash_vectors(vectors: Vectors) -> NDArray[np.uint64]:

@@ -45,10 +45,12 @@ def merge_summaries(
     capacity: int,
     threshold: float,
     thread_count: int = 1,
+    max_reduced_count: float = np.inf,
 ) -> Summary:
     """Unite disjoint `children`, and drop the vectors within `threshold` of the bank.
 
-    If more than `capacity` remain, reduce them farthest first, to `capacity` or `threshold`.
+    If more than `capacity` remain, reduce them farthest first, to `capacity` or `threshold`. More
+    than `max_reduced_count` are left to the root's repair, whose work divides over nodes.
     The result depends neither on the order of `children` nor on `thread_count`.
     """
     vector_ids = np.concatenate([child.vector_ids for child in children])
@@ -59,7 +61,7 @@ def merge_summaries(
     vector_ids, distances = vector_ids[kept], distances[kept]
 
     selection_distances, covering_ids = np.empty(0), np.empty(0, np.int64)
-    if len(vector_ids) > capacity:
+    if capacity < len(vector_ids) <= max_reduced_count:
         vectors = source.read_vectors(vector_ids)
         greedy = extend_greedy(vectors, distances, capacity, threshold, thread_count=thread_count)
         radius = max(radius, greedy.distances.max())
@@ -82,14 +84,12 @@ def reduce_subtree(
     capacity: int,
     threshold: float,
     thread_count: int = 1,
+    max_reduced_count: float = np.inf,
 ) -> Summary:
     """Merge the non-empty `leaves`, FAN_IN at a time, through at least one level to one summary."""
+    arguments = source, capacity, threshold, thread_count, max_reduced_count
     if len(leaves) > FAN_IN:
-        parents = [
-            merge_summaries(
-                leaves[start : start + FAN_IN], source, capacity, threshold, thread_count
-            )
-            for start in range(0, len(leaves), FAN_IN)
-        ]
-        return reduce_subtree(parents, source, capacity, threshold, thread_count)
-    return merge_summaries(leaves, source, capacity, threshold, thread_count)
+        starts = range(0, len(leaves), FAN_IN)
+        parents = [merge_summaries(leaves[start : start + FAN_IN], *arguments) for start in starts]
+        return reduce_subtree(parents, *arguments)
+    return merge_summaries(leaves, *arguments)

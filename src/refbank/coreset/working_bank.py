@@ -11,6 +11,7 @@ from refbank.coreset import cells
 from refbank.coreset.bank_indexes import BankIndexes
 from refbank.coreset.greedy import find_largest
 from refbank.coreset.members import MemberTable
+from refbank.coreset.searches import IndexedRows, Searcher
 from refbank.coreset.sources import VectorSource
 from refbank.coreset.state import (
     Assignments,
@@ -42,10 +43,11 @@ class WorkingBank:
         source: VectorSource,
         write_run: RunWriter,
         thread_count: int,
+        searcher: Searcher,
     ) -> None:
         self.source, self.thread_count = source, thread_count
         self.members = MemberTable(state.members)
-        self.indexes = BankIndexes(indexes, source, thread_count)
+        self.indexes = BankIndexes(indexes, searcher)
         self.resident = Assignments.concatenate([state.resident])
         self._scored_epochs = np.full(len(self.resident.vector_ids), NEVER_SCORED, np.int32)
         self._cells = cells.CellStore(state, self.members, write_run)
@@ -93,28 +95,27 @@ class WorkingBank:
         self._scored_epochs = np.append(self._scored_epochs, epochs)
         self._select_resident(np.argsort(self.resident.vector_ids, kind="stable"))
 
-    def record_exact(self, assignments: Assignments) -> None:
-        """Record the nearest bank rows of resident vectors."""
+    def record_covering_rows(self, assignments: Assignments) -> None:
+        """Assign resident vectors to nearer rows. Their epochs stay."""
         positions = find_positions(self.resident.vector_ids, assignments.vector_ids)
         self.resident.covering_ids[positions] = assignments.covering_ids
         self.resident.distances[positions] = assignments.distances
-        self._scored_epochs[positions] = self.indexes.epoch
 
     def rescore_resident(self, positions: Indices) -> None:
         """Make the distances at the ascending `positions` exact."""
         positions = positions[self.find_stale(positions)]
-        epochs = self._scored_epochs[positions]
-        for epoch in np.unique(epochs).tolist():
-            assignments = self.resident.select(positions[epochs == epoch])
-            self.indexes.improve_assignments(assignments, epoch)
-            self.record_exact(assignments)
+        assignments = self.resident.select(positions)
+        self.indexes.improve_assignments(assignments, self._scored_epochs[positions])
+        self.resident.covering_ids[positions] = assignments.covering_ids
+        self.resident.distances[positions] = assignments.distances
+        self._scored_epochs[positions] = self.indexes.epoch
 
-    def count_covered(self, member_ids: VectorIds) -> NDArray[np.int64]:
-        """Return the number of vectors that are assigned to each of `member_ids`."""
-        counts = self.members.columns.cell_sizes.copy()
-        slots = self.members.find_slots(self.resident.covering_ids)
-        np.add.at(counts, slots[slots >= 0], 1)
-        return counts[self.members.find_slots(member_ids)]
+    def count_covered(self, slots: Indices) -> NDArray[np.int64]:
+        """Return the number of vectors that are assigned to the member in each of `slots`."""
+        columns, covering_ids = self.members.columns, np.sort(self.resident.covering_ids)
+        ids, inverse = np.unique(columns.vector_ids[slots], return_inverse=True)
+        counts = covering_ids.searchsorted(ids, "right") - covering_ids.searchsorted(ids)
+        return columns.cell_sizes[slots] + counts[inverse]
 
     def _select_resident(self, selection: Indices | NDArray[np.bool_]) -> None:
         self.resident = self.resident.select(selection)
@@ -178,8 +179,10 @@ class WorkingBank:
         self._select_resident(~self._find_retracted(self.resident.vector_ids))
         self._remove_members(np.flatnonzero(self._find_retracted(self.members.columns.vector_ids)))
 
-    def swap_members(self, inserted: Assignments, evicted_ids: VectorIds) -> None:
-        """Insert resident vectors, given their distances to the bank and to those before them."""
+    def swap_members(
+        self, inserted: Assignments, evicted_ids: VectorIds, superset: IndexedRows | None = None
+    ) -> None:
+        """Insert resident vectors, given distances that satisfy the invariant of `Members`."""
         is_kept = np.ones(len(self.resident.vector_ids), np.bool_)
         is_kept[find_positions(self.resident.vector_ids, np.sort(inserted.vector_ids))] = False
         self._select_resident(is_kept)
@@ -189,14 +192,15 @@ class WorkingBank:
         rows = Members._make((*inserted, *Members.create_free(len(inserted.vector_ids))[3:]))
         rows.first_run_numbers[:] = self._cells.next_run_number
         self.members.insert_rows(rows)
-        self.indexes.insert_rows(inserted.vector_ids)
+        self.indexes.insert_rows(inserted.vector_ids, superset)
 
     def rescore_members(self, slots: Indices, after_epoch: int = NEVER_SCORED) -> None:
         """Give each member in `slots` any nearer neighbor among the rows of later epochs."""
         columns = self.members.columns
         slots = slots[np.argsort(columns.vector_ids[slots])]
         pairs = Assignments._make(column[slots] for column in columns[:3])
-        self.indexes.improve_assignments(pairs, after_epoch, excludes_self=True)
+        epochs = np.full(len(slots), after_epoch, np.int32)
+        self.indexes.improve_assignments(pairs, epochs, excludes_self=True)
         columns.neighbor_ids[slots], columns.distances[slots] = pairs.covering_ids, pairs.distances
 
     def _remove_members(self, slots: Indices) -> None:

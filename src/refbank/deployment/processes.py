@@ -36,7 +36,7 @@ _LOG_TAIL_LINE_COUNT = 20
 _NODE_MODULE = "refbank.server.main"
 _COMPILATION_SCRIPTS = (
     "import refbank.search; refbank.search.compile_kernels()",
-    "import numpy, refbank.coreset; refbank.coreset.select_greedy(numpy.eye(64), 8)",
+    "import refbank.coreset; refbank.coreset.compile_kernels()",
 )
 
 

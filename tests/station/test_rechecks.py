@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
+from refbank.station.contributions import recheck, working_set
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -45,3 +47,141 @@ def test_a_removed_row_covers_nothing_before_a_version_applies_the_removal(
         assert count_rows(receipts) == 10 or state.held_uploads
         line.settle_stations(station)
     np.testing.assert_array_equal(line.compute_distances(rows), 0)
+
+
+@pytest.fixture
+def scored_counts(monkeypatch):
+    """Lists the patch count of each scoring request. A small backlog is deferred too."""
+    counts, find_nearest_rows = [], recheck._find_nearest_rows
+
+    def count_patches(score_patches, patches, *arguments):
+        counts.append(len(patches))
+        return find_nearest_rows(score_patches, patches, *arguments)
+
+    monkeypatch.setattr(recheck, "_find_nearest_rows", count_patches)
+    monkeypatch.setattr(working_set, "MIN_PATCH_COUNT", 1)
+    return counts
+
+
+def approve_batches(line, station, batch_count, offset=0.0):
+    batches = [line.sample_patches(20, offset) for _ in range(batch_count)]
+    for batch in batches:
+        station.add_approved_patches(batch)
+    return np.concatenate(batches)
+
+
+def read_residual_radius(line, receipt):
+    return line.client.get_contribution(line.part_type, receipt.contribution_id).residual_radius
+
+
+@pytest.mark.usefixtures("line_on_each_path")
+def test_a_growing_backlog_adds_no_work_to_a_sync_and_loses_no_patch(line, scored_counts):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(5))
+    approved = np.empty((0, line.DIMENSION), np.float32)
+    with line.open_station(upload_vectors_per_hour=60) as station:
+        for hour in range(4):
+            # The first hour's patches are far apart, so that they set the residual radius.
+            patches = [line.sample_patches(20) * (1 if hour else 30) for _ in range(10)]
+            for batch in patches:
+                station.add_approved_patches(batch)
+            approved = np.concatenate([approved, *patches])
+            scored_counts.clear()
+            (receipt,) = line.sync_station(station)
+            assert receipt.row_count == 60 and 200 <= sum(scored_counts) <= 280
+            assert station.get_state().waiting_patch_count == len(approved) - 60 * (hour + 1)
+            assert line.compute_distances(approved).max() <= read_residual_radius(line, receipt)
+    with line.open_station(upload_vectors_per_hour=200) as station:
+        line.settle_stations(station)
+        assert station.get_state().waiting_patch_count == 0
+    assert line.compute_distances(approved).max() == 0
+
+
+def test_the_waiting_batch_with_the_largest_radius_is_not_deferred(line, scored_counts):
+    line.create_part_type(capacity=1000)
+    with line.open_station(upload_vectors_per_hour=10) as station:
+        line.publish_vectors(line.sample_patches(5))
+        approve_batches(line, station, 10)
+        station.add_approved_patches(far_patches := 1000 * line.sample_patches(20))
+        line.sync_station(station)
+        approve_batches(line, station, 2)
+        line.sync_station(station)
+    assert line.compute_distances(far_patches).max() == 0
+
+
+def test_patches_that_lose_their_rows_take_turns_until_an_idle_sync(line, scored_counts):
+    line.create_part_type(capacity=50)
+    line.publish_vectors(line.sample_patches(2000))
+    with line.open_station() as station:
+        approved = approve_batches(line, station, 30)
+        line.settle_stations(station)
+        line.publish_vectors(line.sample_patches(200, offset=1.0))  # It evicts half of the rows.
+        approve_batches(line, station, 2, offset=5.0)
+        scored_counts.clear()
+        assert line.sync_station(station)
+        assert 40 < sum(scored_counts) <= 90
+        line.sync_station(station)
+        assert sum(scored_counts) > 300
+        line.settle_stations(station)
+    head = line.get_head()
+    radius = max(head.coverage_radius, head.filter_threshold)
+    assert line.compute_distances(approved).max() <= radius * 1.00001
+
+
+def test_a_sync_that_would_send_nothing_defers_nothing(line, scored_counts):
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(bank_rows := line.sample_patches(200))
+    with line.open_station(upload_vectors_per_hour=5) as station:
+        line.sync_station(station)
+        station.add_approved_patches(far_patches := 1000 * line.sample_patches(100))
+        station.add_approved_patches(line.sample_patches(5))
+        line.sync_station(station)
+        line.publish_vectors(far_patches)
+        station.add_approved_patches(bank_rows[:20])
+        assert count_rows(line.sync_station(station)) == 5
+        assert station.get_state().waiting_patch_count == 0
+
+
+def test_patches_of_a_retracted_cover_are_never_deferred(line, scored_counts):
+    line.create_part_type(capacity=100)
+    line.publish_vectors(line.sample_patches(2000))
+    rows = line.sample_patches(3, offset=3.0)
+    receipt = line.client.submit_contribution(
+        line.part_type, rows, station_id="x", sequence=1, skip_review=True
+    )
+    version = line.client.wait_until_published(receipt)
+    with line.open_station() as station:
+        approve_batches(line, station, 10)
+        for row in rows:
+            station.add_approved_patches(row[None])
+        line.settle_stations(station)
+        line.retract_contribution(receipt)
+        line.publish_vectors(line.sample_patches(200, offset=1.0))
+        wait_until(lambda: station._components.removals.get_removed_ids(version))
+        approve_batches(line, station, 1, offset=-5.0)
+        line.sync_station(station)
+    assert line.compute_distances(rows).max() <= line.get_head().coverage_radius
+
+
+def test_no_radius_is_reused_that_rests_on_an_unacknowledged_upload(
+    line, scored_counts, monkeypatch
+):
+    def refuse_upload(*_, **__):
+        raise UnavailableError("the upload is lost")
+
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(5))
+    with line.open_station(upload_vectors_per_hour=2) as station:
+        # Its patch is the first of the summary, and the nearest one to the next batches.
+        batch_id = station.add_approved_patches(line.sample_patches(1, offset=101.0))
+        for offset in (100.0, -50.0):
+            approve_batches(line, station, 3, offset)
+        with monkeypatch.context() as context:
+            context.setattr(line.client, "submit_contribution", refuse_upload)
+            assert station.sync_contributions() == []
+        station.withdraw_batch(batch_id)
+        approve_batches(line, station, 1)
+        scored_counts.clear()
+        line.publish_vectors(line.sample_patches(1))
+        assert line.sync_station(station)
+        assert sum(scored_counts) >= station.get_state().waiting_patch_count > 60

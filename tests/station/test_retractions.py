@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
-from refbank.station.contributions import synchronizer
+from refbank.station.contributions import summarizer, synchronizer
 
 
 def approve_defect(line, station):
@@ -56,7 +56,7 @@ def test_a_retraction_that_no_version_lists_before_the_upload(line, monkeypatch)
                     line.part_type, receipt.contribution_id, reason="x"
                 )
 
-        monkeypatch.setattr(synchronizer, "trigger_failpoint", retract_after_summary)
+        monkeypatch.setattr(summarizer, "trigger_failpoint", retract_after_summary)
         assert_only_the_defect_is_excluded(line, station, defect, new_mode)
 
 

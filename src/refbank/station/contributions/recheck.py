@@ -23,6 +23,8 @@ from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 from refbank.vectors import VectorIds, Vectors
 
 _COMMIT_PATCH_COUNT = 8 * REQUEST_PATCH_COUNT
+# In filter thresholds. A farther patch is scored again before a rising threshold covers it.
+_NEAR_DISTANCE = 1.1
 
 
 def invalidate_covers(
@@ -96,7 +98,7 @@ def _find_nearest_rows(
     """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
     first = score_patches(patches)
     fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
-    is_near = first.distances < NOVEL_DISTANCE * threshold
+    is_near = first.distances < _NEAR_DISTANCE * threshold
     if is_near.any():
         second = score_patches(
             patches[is_near], version=first.version, excluded_ids=first.vector_ids[is_near]
@@ -112,7 +114,7 @@ def _find_nearest_rows(
         "vector_id": first.vector_ids,
         "fallback_distance": fallback_distances,
         "second_vector_id": second_ids,
-        "is_novel": ~is_near & (threshold > 0),
+        "is_novel": (first.distances >= NOVEL_DISTANCE * threshold) & (threshold > 0),
     }
 
 

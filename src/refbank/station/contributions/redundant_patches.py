@@ -79,6 +79,8 @@ def take_redundant_patches(
     The larger the `uncovered_share` of the new patches, the more rows the next version evicts, and
     the likelier it is that a patch loses both of its rows. The accepted risk falls accordingly.
     """
+    if max_count == 0:
+        return
     min_risk = (_MAX_RISK - uncovered_share) * threshold
     risks = (item for segment in segments for item in _list_risks(segment, threshold, min_risk))
     selected = sorted(item[1:] for item in heapq.nlargest(max_count, risks))

@@ -32,6 +32,7 @@ _COVERAGE_DTYPE = np.dtype(
 )
 _ORIGIN_DTYPE = np.dtype([("batch_id", "<i8"), ("patch_index", "<i8")])
 UNKNOWN_PATCH_INDEX = -1
+UNSCORED_VERSION = 0  # the `scored_version` of a segment that the next sync must score
 _MAX_BATCH_ID_GAP = 10**9
 _MIN_CLOCK_MILLISECONDS = 1_767_225_600_000  # A clock before 2026 has been reset.
 
@@ -145,7 +146,9 @@ class ReferenceSet:
                 coverage = np.zeros(len(vectors), _COVERAGE_DTYPE)
                 coverage["distance"], coverage["vector_id"] = np.inf, -1
                 array_id, count = self._database.write_vectors(vectors), len(vectors)
-                self._database.insert_row("segments", array_id, batch_id, count, count, None, 0)
+                self._database.insert_row(
+                    "segments", array_id, batch_id, count, count, None, UNSCORED_VERSION
+                )
                 self._database.insert_row("coverages", array_id, coverage.tobytes())
                 if start == 0:
                     self._database.insert_row("approvals", batch_id, array_id, time.time(), part_id)
@@ -337,6 +340,7 @@ class ReferenceSet:
     def uncover_patches(self, segment: Segment, row_indices: NDArray[np.intp]) -> None:
         segment.coverage["distance"][row_indices] = np.inf
         segment.coverage["vector_id"][row_indices] = -1
+        segment.scored_version = UNSCORED_VERSION
         self.write_scores(segment, self._database.read_properties().filter_threshold)
 
     def record_summary(self, array_id: int, waiting_count: int, residual_radius: float) -> None:
@@ -347,6 +351,14 @@ class ReferenceSet:
             residual_radius,
             array_id,
         )
+
+    def read_summaries(self) -> dict[int, tuple[int, float]]:
+        """Return by array ID the arguments of the last `record_summary`."""
+        rows = self._database.run_query(
+            "SELECT array_id, waiting_count, residual_radius FROM segments "
+            "WHERE residual_radius IS NOT NULL"
+        )
+        return {array_id: (count, radius) for array_id, count, radius in rows}
 
     def count_patches(self) -> tuple[int, int]:
         """Return the number of stored patches, and of those that wait for a sync."""

@@ -202,9 +202,13 @@ class Candidates:
             yield segment
 
     def record_selection(self) -> float:
-        """Mark the selected patches as sent. Return the residual radius of all the others."""
+        """Mark the selected patches as sent. Return the residual radius of all the others.
+
+        The next selection continues from this one.
+        """
         for array_id, part in self._split_by_segment(np.sort(self._selected)):
             self._reference_set.set_state(array_id, self._row_indices[part], PatchState.SENT)
+        self._selected = np.empty(0, np.intp)
         residual_radius = 0.0
         for item in self._ranges:
             distances = self._distances[item.start : item.stop]

@@ -2,12 +2,11 @@
 
 from __future__ import annotations
 
+import functools
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
-
-import numpy as np
 
 from refbank.errors import (
     ConflictError,
@@ -18,7 +17,6 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
-from refbank.failpoints import trigger_failpoint
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
@@ -30,22 +28,18 @@ from refbank.station.contributions.budgets import Budgets
 from refbank.station.contributions.delivery import Delivery
 from refbank.station.contributions.dimensions import adopt_dimension, get_confirmed_dimension
 from refbank.station.contributions.ledger_reader import LedgerReader
-from refbank.station.contributions.outbox import Outbox, OutboxEntry
+from refbank.station.contributions.outbox import Outbox
 from refbank.station.contributions.recheck import (
     invalidate_covers,
     score_uncovered,
     uncover_reapproved_patches,
 )
-from refbank.station.contributions.redundant_patches import (
-    REDUNDANT_PER_REQUIRED_PATCH,
-    take_redundant_patches,
-)
 from refbank.station.contributions.reference_set import ReferenceSet
-from refbank.station.contributions.summary import POOL_BYTES, Candidates
+from refbank.station.contributions.summarizer import Summarizer
+from refbank.station.contributions.working_set import WorkingSet
 from refbank.station.database import Database
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.part_type_client import PartTypeClient
-from refbank.vectors import Vectors
 
 # A sync with less of the hourly budget left selects nothing: a backlog would be rescored for a
 # contribution of a few vectors.
@@ -79,6 +73,7 @@ class Synchronizer:
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
         self._heads, self._get_removed_ids = heads, get_removed_ids
         self._ledger = LedgerReader()
+        self._summarizer = Summarizer(database, reference_set, limits.thread_count)
         self._new_receipts: list[Receipt] = []  # that no sync has returned yet
         self.last_error: RefbankError | None = None
 
@@ -112,6 +107,7 @@ class Synchronizer:
         hourly_count = limits.budgets.compute_upload_vectors_per_hour()
         available_count = self._refill_budget(hourly_count, started_at)
         has_budget = available_count >= _MIN_BUDGET_SHARE * hourly_count
+        head = None
         with self._record_errors():
             self._binding.check_cluster(bank.timeout_seconds)
             self._heads.check_history(bank.timeout_seconds)
@@ -124,26 +120,51 @@ class Synchronizer:
             )
             removed_ranges = self._get_removed_ids(database.read_properties().checked_version)
             invalidate_covers(database, reference_set, bank, head, cluster, removed_ranges)
-            if head is not None and head.row_count > 0 and has_budget:
-                due_ids = self._exclude_held(array_ids)
-                with suppress(NotFoundError):  # A retraction has emptied the bank since `head`.
-                    self._score_uncovered(bank, head, due_ids)
-                removed_ids = delivery.ledger.list_pending_removals(head.version)
-                uncover_reapproved_patches(reference_set, array_ids, removed_ids)
-        # An overloaded cluster would only get more work from an unfiltered summary.
-        if has_budget and not isinstance(self.last_error, OverloadedError):
-            if self.last_error is not None and (manifest := get_local_manifest()):
-                self._filter_offline(bank, manifest, self._exclude_held(array_ids))
-            if self.last_error is not None and delivery.list_removed_digests():
-                new_ids = reference_set.list_unsummarized_array_ids()
-                uncover_reapproved_patches(reference_set, new_ids, None)
-            self._summarize_patches(array_ids, available_count, delivery)
+        if has_budget:
+            select_patches = functools.partial(
+                self._select_patches, bank, head, get_local_manifest, available_count, delivery
+            )
+            working_set = self._summarizer.choose_working_set(array_ids, available_count)
+            is_empty = select_patches(working_set) == 0
+            # A complete sync that sends nothing has found every patch covered.
+            if is_empty and working_set.deferred_radius is not None and self.last_error is None:
+                select_patches(WorkingSet(array_ids))
         if self.last_error is None:
             with self._record_errors():
                 delivery.send_entries()
         self.last_error = self.last_error or delivery.withdrawals.error
         receipts, self._new_receipts = self._new_receipts, []
         return receipts
+
+    def _select_patches(
+        self,
+        bank: PartTypeClient,
+        head: Manifest | None,
+        get_local_manifest: Callable[[], Manifest | None],
+        available_count: int,
+        delivery: Delivery,
+        working_set: WorkingSet,
+    ) -> int:
+        """Score `working_set`, and move its summary to the outbox. Return that row count."""
+        reference_set, array_ids = self._reference_set, working_set.array_ids
+        if self.last_error is None and head is not None and head.row_count > 0:
+            with self._record_errors():
+                with suppress(NotFoundError):  # A retraction has emptied the bank since `head`.
+                    self._score_uncovered(bank, head, array_ids)
+                removed_ids = delivery.ledger.list_pending_removals(head.version)
+                uncover_reapproved_patches(reference_set, array_ids, removed_ids)
+        # An overloaded cluster would only get more work from an unfiltered summary.
+        if isinstance(self.last_error, OverloadedError):
+            return 0
+        if is_offline := self.last_error is not None:
+            if manifest := get_local_manifest():
+                self._filter_offline(bank, manifest, array_ids)
+            if delivery.list_removed_digests():
+                new_ids = reference_set.list_unsummarized_array_ids()
+                uncover_reapproved_patches(reference_set, new_ids, None)
+        return self._summarizer.summarize_patches(
+            working_set, available_count, delivery, is_offline=is_offline
+        )
 
     def withdraw_batch(self, bank: PartTypeClient, batch_id: int, reason: str) -> list[str]:
         try:
@@ -200,16 +221,8 @@ class Synchronizer:
 
     def _score_uncovered(self, bank: PartTypeClient, head: Manifest, array_ids: list[int]) -> None:
         has_removed_rows = self._get_removed_ids(head.version) is not None
-        score_uncovered(
-            self._database, self._reference_set, bank, head, array_ids, has_removed_rows
-        )
-
-    def _exclude_held(self, array_ids: list[int]) -> list[int]:
-        """Omit unconfirmed batches, and those of a held upload, whose rest would be held too."""
-        entries = filter(OutboxEntry.awaits_review, self._outbox.list_entries())
-        batch_ids = {i for e in entries for i in e.batch_ids}
-        batch_ids.update(self._reference_set.list_unconfirmed_batches())
-        return sorted(set(array_ids).difference(self._reference_set.list_array_ids(batch_ids)))
+        due_ids = self._summarizer.exclude_held(array_ids)
+        score_uncovered(self._database, self._reference_set, bank, head, due_ids, has_removed_rows)
 
     def _refill_budget(self, hourly_count: int, now: float) -> int:
         """Return the number of vectors that this sync may select."""
@@ -219,88 +232,3 @@ class Synchronizer:
             properties.spent_vector_count = max(spent_count - refill_count, 0.0)
             properties.spent_at = now
         return int(hourly_count - properties.spent_vector_count)
-
-    def _read_kept_points(self, checked_version: int) -> Iterator[Vectors]:
-        """Yield the station's own points that cover patches, in groups of about POOL_BYTES.
-
-        Online, these are the entries that `checked_version` does not list. Once it does, only
-        the bank covers: a kept point that is not a bank row would double the radius. Offline,
-        the newest listed entries stand in for the bank. Rows that await a review cover nothing.
-        """
-        listed_bytes_left = POOL_BYTES if self.last_error else 0
-        quarantined_ids = self._reference_set.list_quarantined_batch_ids()
-        group: list[Vectors] = []
-        for entry in reversed(self._outbox.list_entries()):
-            if entry.awaits_review():
-                continue
-            if entry.version is not None and entry.version <= checked_version:
-                if listed_bytes_left <= 0:
-                    continue
-                listed_bytes_left -= entry.byte_count
-            if (vectors := self._outbox.read_vectors(entry, quarantined_ids)) is not None:
-                group.append(vectors)
-            if sum(item.nbytes for item in group) >= POOL_BYTES:
-                yield np.concatenate(group)
-                group = []
-        if group:
-            yield np.concatenate(group)
-
-    def _is_outbox_full(self) -> bool:
-        """Waiting patches are never evicted, so more unsent summaries would exceed the budget."""
-        has_unsent = any(entry.is_unsent() for entry in self._outbox.list_entries())
-        return has_unsent and not self._reference_set.evict_segments(0)
-
-    def _summarize_patches(
-        self, array_ids: list[int], available_count: int, delivery: Delivery
-    ) -> None:
-        """Move up to `available_count` uncovered patches to the outbox, farthest first."""
-        database, properties = self._database, self._database.read_properties()
-        if properties.dimension is None:
-            return
-        threshold, dimension = properties.filter_threshold, properties.dimension
-        new_count = self._reference_set.count_unsummarized_patches()
-        while available_count > 0 and not self._is_outbox_full():
-            array_ids = self._exclude_held(array_ids)
-            candidates = Candidates(
-                self._reference_set, array_ids, threshold, dimension, self._limits.thread_count
-            )
-            for points in self._read_kept_points(properties.checked_version):
-                candidates.cover_with(points)
-            max_count = min(available_count, POOL_BYTES // (4 * dimension))
-            uncovered = candidates.find_uncovered()
-            vectors, origins = candidates.select_farthest(max_count)
-            with database.open_transaction():
-                if self._exclude_held(array_ids) != array_ids:
-                    continue  # A concurrent approval has made an earlier batch unconfirmed.
-                residual_radius = candidates.record_selection()
-                if len(vectors) == 0:
-                    return
-                if threshold > 0 and self.last_error is None:
-                    redundant = list(
-                        take_redundant_patches(
-                            self._reference_set,
-                            candidates.read_segments(uncovered),
-                            threshold,
-                            len(vectors) / max(new_count, len(vectors)),
-                            min(
-                                int(REDUNDANT_PER_REQUIRED_PATCH * len(vectors)),
-                                max_count - len(vectors),
-                            ),
-                        )
-                    )
-                    vectors = np.concatenate([vectors, *(rows for rows, _ in redundant)])
-                    origins = np.concatenate([origins, *(items for _, items in redundant)])
-                with database.update_properties() as properties:
-                    properties.spent_vector_count += len(vectors)
-                self._reference_set.evict_segments(vectors.nbytes + 2 * origins.nbytes)
-                self._outbox.add_entry(
-                    vectors,
-                    origins,
-                    removed_digests=delivery.list_removed_digests(),
-                    min_sequence=delivery.ledger.min_sequence,
-                    residual_radius=max(residual_radius, properties.discarded_radius),
-                    filter_threshold=threshold,
-                )
-                trigger_failpoint("station-during-outbox-write")
-            trigger_failpoint("station-after-outbox-write")
-            available_count = available_count - max_count if len(vectors) == max_count else 0

@@ -39,6 +39,9 @@ STATION_CHANGES = {
 REVIEWER_CHANGES = {
     f"{PART_TYPE}/{name}"
     for name in (
+        "promotion-policy",
+        "promotions",
+        "reverts",
         "retractions",
         "evaluation-parts",
         "stations/{station_id}/defects/{defect_id}/dismissal",

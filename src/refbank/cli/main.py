@@ -26,6 +26,7 @@ COMMANDS = {
     "score": ("score:score_file", "Score the patches in a file."),
     "status": ("status:print_status", "Show the nodes and part types."),
     "versions": ("versions:list_versions", "List a part type's versions."),
+    "channel": ("channel:application", "Show, promote and revert what stations inspect on."),
     "export": ("export:export_version", "Write a version's rows to a .npy file."),
     "verify": ("verify:verify_bank", "Recompute a version's digest, ledger and certificate."),
     "contributions": ("contributions:application", "List, trace and retract contributions."),

@@ -18,6 +18,7 @@ from refbank.client.async_client import AsyncClient
 from refbank.concurrency import create_event_loop, log_loop_error, stop_at_exit
 from refbank.errors import AuthenticationError, InvalidInputError, UnavailableError
 from refbank.interrupts import make_interruptible
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import check_replica_right, read_claims
 from refbank.protocol.heads import read_head_key
@@ -140,8 +141,10 @@ class Client:
         self._check_open()
         return self._async_client.cluster_identity
 
-    def get_confirmation_time(self, part_type: str, version: int) -> float | None:
-        return self._async_client.get_confirmation_time(part_type, version)
+    def get_confirmation_time(
+        self, part_type: str, version: int, channel: ChannelName = "latest"
+    ) -> float | None:
+        return self._async_client.get_confirmation_time(part_type, version, channel)
 
     def check_station_right(self, station_id: str) -> None:
         """Raise AuthenticationError unless the token says that it may report as `station_id`."""
@@ -231,6 +234,12 @@ class Client:
     withdraw_approval = _make_blocking(AsyncClient.withdraw_approval)
     send_station_report = _make_blocking(AsyncClient.send_station_report)
     list_station_reports = _make_blocking(AsyncClient.list_station_reports)
+    get_channel = _make_blocking(AsyncClient.get_channel)
+    set_promotion_policy = _make_blocking(AsyncClient.set_promotion_policy)
+    promote_version = _make_blocking(AsyncClient.promote_version)
+    preview_revert = _make_blocking(AsyncClient.preview_revert)
+    apply_revert = _make_blocking(AsyncClient.apply_revert)
+    revert_part_type = _make_blocking(AsyncClient.revert_part_type)
     get_manifest = _make_blocking(AsyncClient.get_manifest)
     list_manifests = _make_blocking(AsyncClient.list_manifests)
     export_vectors = _make_blocking(AsyncClient.export_vectors)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import math
 import time
 from collections.abc import Callable, Sequence
@@ -11,8 +12,8 @@ import msgspec
 from numpy.typing import ArrayLike
 
 from refbank.client.calls.base import create_message
-from refbank.client.calls.scoring import ScoringCalls
-from refbank.client.calls.versions import VersionCalls, format_version_path
+from refbank.client.calls.channels import ChannelCalls
+from refbank.client.calls.versions import format_version_path
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
@@ -48,6 +49,7 @@ T = TypeVar("T")
 UPLOAD_TIMEOUT_SECONDS = 60.0
 PUBLICATION_TIMEOUT_SECONDS = 900.0
 CONCURRENT_RETRACTION_COUNT = 8
+_CHANNEL_TIMEOUT_SECONDS = 2.0
 
 
 def format_contribution_path(part_type: str, contribution_id: str) -> str:
@@ -71,7 +73,7 @@ def convert_retraction_result(body: dict[str, Any]) -> RetractionReply | Unmatch
     return msgspec.convert(body, UnmatchedRetractionReply)
 
 
-class LedgerCalls(ScoringCalls, VersionCalls):
+class LedgerCalls(ChannelCalls):
     async def _request_ledger(
         self,
         part_type: str,
@@ -215,8 +217,11 @@ class LedgerCalls(ScoringCalls, VersionCalls):
         )
 
     async def _adopt_version(self, part_type: str, version: int) -> int:
+        """The floor of `stable` rises only as far as that channel has."""
         manifest = await self.get_manifest(part_type, version)
         await self.raise_floor(part_type, version, manifest.digest)
+        with contextlib.suppress(UnavailableError):
+            await self.get_channel(part_type, timeout_seconds=_CHANNEL_TIMEOUT_SECONDS)
         return version
 
     async def wait_until_published(

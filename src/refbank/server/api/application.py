@@ -27,6 +27,7 @@ from refbank.server.api.administration import AdministrationApi
 from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
 from refbank.server.api.backups import DECISION_CALLS, BackupApi, add_backup_state
 from refbank.server.api.body_memory import MemoryBudget, Reservation
+from refbank.server.api.channels import ChannelApi
 from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.error_responses import create_error_response
@@ -239,6 +240,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         SignedRemovalApi,
         WithdrawalApi,
         VersionApi,
+        ChannelApi,
         PartTypeApi,
         AdministrationApi,
         EvaluationApi,

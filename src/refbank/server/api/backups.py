@@ -36,6 +36,9 @@ DECISION_CALLS = {
     ("POST", PART_TYPE + "/retractions"),
     ("POST", PART_TYPE + "/withdrawals"),
     ("PUT", PART_TYPE + "/contributions/{contribution_id}/rejection"),
+    ("PUT", PART_TYPE + "/promotion-policy"),
+    ("POST", PART_TYPE + "/promotions"),
+    ("POST", PART_TYPE + "/reverts"),
     ("DELETE", PART_TYPE),
     ("DELETE", "/v1/credentials/{credential_id}"),
 }

@@ -76,12 +76,16 @@ class HeadApi:
         )
         if statement is not None:
             is_from_node = credential.role in ("node", "scorer")
-            return await node.rollbacks.check_head(
+            check = await node.rollbacks.check_head(
                 statement, credential.subject, is_from_node=is_from_node
             )
-        if (statement := read_related_statement(head, node.catalog.identity, name)) is not None:
-            return await node.rollbacks.supersede_head(statement, credential.subject)
-        return HeadCheck(outcome="obsolete")
+        elif (statement := read_related_statement(head, node.catalog.identity, name)) is not None:
+            check = await node.rollbacks.supersede_head(statement, credential.subject)
+        else:
+            return HeadCheck(outcome="obsolete")
+        if check.outcome != "lost" and credential.role not in ("node", "scorer"):
+            await node.channels.record_presented_head(statement)
+        return check
 
     async def check_node_heads(self, request: web.Request) -> web.Response:
         """Check another node's heads of the part types of this node's storage group."""

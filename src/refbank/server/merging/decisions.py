@@ -13,7 +13,7 @@ import msgspec
 
 from refbank.quorum import is_majority
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import Head
+from refbank.server.cluster.catalog import Head, decode_channel_state
 from refbank.server.ledger.side_tables import uses_side_tables
 from refbank.storage.metadata import Record, TransactionResult
 
@@ -233,8 +233,12 @@ def create_commit_transaction(
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
     checked_keys = [head_key, pending_key, keys.format_removal_revision_key(part_type), *reset_keys]
+    puts = {head_key: msgspec.json.encode(head)}
     if not snapshot.get_revision(head_key):  # The part type's record has the version's number.
-        checked_keys.append(keys.PART_TYPES + part_type)
+        checked_keys += [keys.PART_TYPES + part_type, keys.CHANNELS + part_type]
+        if (state := decode_channel_state(snapshot.records, part_type)).stable is not None:
+            state = msgspec.structs.replace(state, stable=head.pointer)  # under either policy
+            puts[keys.CHANNELS + part_type] = msgspec.json.encode(state)
     revisions = {key: snapshot.get_revision(key) for key in checked_keys}
     tail_keys = [keys.format_tail_prefix(part_type), pending_key]
     if not uses_side_tables(snapshot.records):  # The draft lists their records.
@@ -250,6 +254,6 @@ def create_commit_transaction(
         tail_keys.remove(pending_key)
     return Transaction(
         {**merger_condition, keys.ROLLBACKS + part_type: 0, **revisions},
-        {head_key: msgspec.json.encode(head)},
+        puts,
         [*tail_keys, keys.LEASES + part_type, keys.HOLDS + part_type],
     )

@@ -75,6 +75,7 @@ class Publication:
     def _list_read_keys(self) -> list[str]:
         return [
             keys.HEADS + self._name,
+            keys.CHANNELS + self._name,
             keys.PENDING + self._name,
             keys.PART_TYPES + self._name,
             keys.FIRST_VERSION,

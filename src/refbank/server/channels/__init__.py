@@ -1,0 +1,1 @@
+"""The `stable` channel: its state, its promotions and reverts."""

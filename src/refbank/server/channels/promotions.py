@@ -1,0 +1,302 @@
+"""Every change to a part type's `stable`: by the gate, by a person, or by a station's proof."""
+
+from __future__ import annotations
+
+import asyncio
+import functools
+import logging
+import time
+from collections.abc import Sequence
+from typing import Protocol
+
+import msgspec
+
+from refbank.errors import ConflictError, UnavailableError
+from refbank.failpoints import trigger_failpoint
+from refbank.protocol.channels import (
+    BlockingDefect,
+    ChannelState,
+    GateBlock,
+    PolicyRequest,
+    PromotionRequest,
+    VersionPointer,
+    describe_defects,
+)
+from refbank.protocol.heads import HeadStatement
+from refbank.protocol.manifests import Manifest
+from refbank.protocol.messages import Member
+from refbank.protocol.records import LedgerRecord, create_audit_record
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.archives import Archives
+from refbank.server.channels.candidates import Candidates, has_lost_shards, is_recent
+from refbank.server.channels.store import (
+    ChannelSnapshot,
+    confirm_state,
+    read_snapshot,
+    write_state,
+)
+from refbank.server.cluster.catalog import Catalog
+from refbank.server.concurrency import start_background_task
+from refbank.server.scoring.placement import Placement
+
+REQUEST_WAIT_SECONDS = 20.0  # After it, the caller repeats its request.
+_MAX_LISTED_COUNT = 5  # of defects, and of each one's contributions, since the catalog holds them
+
+logger = logging.getLogger(__name__)
+
+
+class Gate(Protocol):
+    """Both results are current as of a quorum read within the call."""
+
+    async def has_registrations(self, archive: Archive) -> bool: ...
+
+    async def find_blocking_defects(
+        self, archive: Archive, stable: Manifest, candidate: Manifest
+    ) -> list[BlockingDefect]: ...
+
+
+def _create_block(previous: GateBlock | None, defects: Sequence[BlockingDefect]) -> GateBlock:
+    return GateBlock(
+        since=previous.since if previous else time.time(),
+        defect_count=len(defects),
+        defects=tuple(
+            msgspec.structs.replace(
+                defect,
+                contribution_ids=defect.contribution_ids[:_MAX_LISTED_COUNT],
+                contributing_station_ids=defect.contributing_station_ids[:_MAX_LISTED_COUNT],
+            )
+            for defect in defects[:_MAX_LISTED_COUNT]
+        ),
+    )
+
+
+def _is_judgment_current(judged: ChannelSnapshot, current: ChannelSnapshot) -> bool:
+    """Return whether nothing but the head and the candidate has changed."""
+    old, new = judged.state, current.state
+    has_same_rules = (old.gate_revision, old.policy) == (new.gate_revision, new.policy)
+    return has_same_rules and new.stable is not None and judged.stable == current.stable
+
+
+class Promotions:
+    """Any node of a part type's storage group may run these concurrently."""
+
+    def __init__(
+        self,
+        catalog: Catalog,
+        archives: Archives,
+        placement: Placement,
+        candidates: Candidates,
+        gate: Gate,
+    ) -> None:
+        self._catalog, self._archives, self._placement = catalog, archives, placement
+        self._candidates, self._gate = candidates, gate
+        self._preparations: dict[tuple[str, str], asyncio.Task[VersionPointer]] = {}
+
+    def _list_recipients(self, archive: Archive) -> set[Member]:
+        return {*archive.list_group(), *self._placement.get_replicas(archive.name)}
+
+    async def _apply_policy(
+        self, archive: Archive, snapshot: ChannelSnapshot, state: ChannelState
+    ) -> ChannelState:
+        """Return `state` with `stable` on the head if nothing can keep it back, else fixed."""
+        if state.policy == "auto" and not await self._gate.has_registrations(archive):
+            return ChannelState(
+                gate_revision=state.gate_revision, policy_revision=state.policy_revision
+            )
+        block = state.block if state.policy == "auto" else None
+        return msgspec.structs.replace(state, stable=snapshot.stable, block=block)
+
+    async def rerun_gate(self, name: str) -> None:
+        """Call it after a change to the registered defects is committed, and before the reply.
+
+        Once it returns, no promotion that was judged without that change can succeed.
+        """
+        archive = await self._archives.open_archive(name)
+        while True:
+            snapshot = await read_snapshot(archive.coordinator, name)
+            revision = snapshot.state.gate_revision + 1
+            state = msgspec.structs.replace(snapshot.state, gate_revision=revision)
+            state = await self._apply_policy(archive, snapshot, state)
+            if state.stable is None and snapshot.state.stable is None:
+                return None
+            recipients = self._list_recipients(archive)
+            if await write_state(archive, snapshot, state, recipients=recipients):
+                return await confirm_state(archive)
+
+    async def _find_blocking_defects(
+        self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest
+    ) -> list[BlockingDefect]:
+        stable = await archive.find_manifest(snapshot.stable.version)
+        return await self._gate.find_blocking_defects(archive, stable, candidate)
+
+    async def _prepare_candidate(
+        self, archive: Archive, manifest: Manifest, timeout_seconds: float | None
+    ) -> VersionPointer:
+        """The preparation outlasts a request that times out, but only a request promotes."""
+        key = (archive.part_type_id, manifest.digest)
+        if (task := self._preparations.get(key)) is None:
+            preparation = self._candidates.prepare_candidate(archive, manifest)
+            task = self._preparations[key] = start_background_task(preparation, "a promotion")
+            task.add_done_callback(lambda _: self._preparations.pop(key))
+        if not (await asyncio.wait([task], timeout=timeout_seconds))[0]:
+            raise UnavailableError(
+                f"the shards of version={manifest.version} of part_type={archive.name!r} are "
+                "still being rebuilt or loaded; repeat the request"
+            )
+        return task.result()
+
+    async def _move_stable(
+        self,
+        archive: Archive,
+        judged: ChannelSnapshot,
+        manifest: Manifest,
+        record: LedgerRecord | None = None,
+    ) -> bool:
+        """Promote `manifest`. Return False if the gate or the policy must be applied again."""
+        snapshot, pointer = judged, None
+        while _is_judgment_current(judged, snapshot):
+            is_reserved = pointer is not None and pointer == snapshot.state.candidate
+            if is_reserved or await is_recent(archive, snapshot, manifest):
+                original = VersionPointer(manifest.version, manifest.digest)
+                state = snapshot.move_stable(
+                    pointer if pointer and is_reserved else original,
+                    record.author if record else None,
+                    record.reason if record else None,
+                )
+                trigger_failpoint("promotion-before-commit")
+                if await write_state(
+                    archive,
+                    snapshot,
+                    state,
+                    requires_head=not is_reserved,
+                    record=record,
+                    recipients=None if record else self._list_recipients(archive),
+                ):
+                    fields = {"part_type": archive.name, "version": manifest.version}
+                    logger.info("promoted a version", extra={"fields": fields})
+                    return True
+            else:
+                timeout_seconds = REQUEST_WAIT_SECONDS if record else None
+                pointer = await self._prepare_candidate(archive, manifest, timeout_seconds)
+            snapshot = await read_snapshot(archive.coordinator, archive.name)
+        return False
+
+    # Without a person
+
+    async def _restore_shards(self, archive: Archive, snapshot: ChannelSnapshot) -> None:
+        """Rebuild the shards of `stable`, which stays at its version."""
+        manifest = await archive.find_manifest(snapshot.stable.version)
+        pointer = await self._prepare_candidate(archive, manifest, None)
+        snapshot = await read_snapshot(archive.coordinator, archive.name)
+        if snapshot.state.candidate == pointer and snapshot.stable.digest == pointer.digest:
+            state = msgspec.structs.replace(snapshot.state, stable=pointer, candidate=None)
+            await write_state(archive, snapshot, state)
+
+    async def _follow_head(self, archive: Archive, snapshot: ChannelSnapshot) -> bool:
+        """Move `stable` to the head, or record why not. Return False if the state has changed."""
+        write = functools.partial(
+            write_state, archive, snapshot, recipients=self._list_recipients(archive)
+        )
+        if (state := await self._apply_policy(archive, snapshot, snapshot.state)).stable is None:
+            return await write(state)
+        head = await archive.find_manifest(snapshot.head.version)
+        if not (defects := await self._find_blocking_defects(archive, snapshot, head)):
+            return await self._move_stable(archive, snapshot, head)
+        state = msgspec.structs.replace(state, block=_create_block(state.block, defects))
+        return state == snapshot.state or await write(state)
+
+    async def maintain_stable(self, name: str, *, runs_gate: bool) -> None:
+        """Keep a `stable` that is behind the head servable, and under `auto` move it if it may."""
+        archive = await self._archives.open_archive(name)
+        while (snapshot := await read_snapshot(archive.coordinator, name)).stable != snapshot.head:
+            is_auto = runs_gate and snapshot.state.policy == "auto"
+            needs_shards = not is_auto or await self._gate.has_registrations(archive)
+            if needs_shards and await has_lost_shards(archive, snapshot.stable):
+                await self._restore_shards(archive, snapshot)
+            elif not is_auto or await self._follow_head(archive, snapshot):
+                return
+
+    async def record_presented_head(self, statement: HeadStatement) -> None:
+        """Remember a promotion that a station has seen, if a restore or a recovery has lost it."""
+        name, version = statement.part_type.name, statement.get_pointer("stable").version
+
+        def is_lost(state: ChannelState | None) -> bool:
+            if state is None or state.stable is None:
+                return False
+            return version > max(state.stable.version, state.presented_version)
+
+        if is_lost(self._catalog.channels.get(name)):
+            archive = await self._archives.open_archive(name)
+            while archive.part_type_id == statement.part_type.part_type_id and is_lost(
+                (snapshot := await read_snapshot(archive.coordinator, name)).state
+            ):
+                state = msgspec.structs.replace(snapshot.state, presented_version=version)
+                await write_state(archive, snapshot, state)
+
+    # Decisions
+
+    async def set_policy(
+        self, archive: Archive, request: PolicyRequest, author: str
+    ) -> ChannelSnapshot:
+        while True:
+            snapshot = await read_snapshot(archive.coordinator, archive.name)
+            if snapshot.state.policy == request.policy:
+                await confirm_state(archive)
+                return snapshot
+            revision = snapshot.state.policy_revision
+            if request.policy_revision not in (None, revision):
+                raise ConflictError(
+                    f"the policy of part_type={archive.name!r} has changed since "
+                    f"policy_revision={request.policy_revision}"
+                )
+            state = msgspec.structs.replace(
+                snapshot.state, policy=request.policy, policy_revision=revision + 1
+            )
+            record = create_audit_record(
+                "promotion_policy",
+                author=author,
+                reason=request.reason,
+                description=f"policy={request.policy}",
+            )
+            state = await self._apply_policy(archive, snapshot, state)
+            await write_state(archive, snapshot, state, record=record)
+
+    async def _check_gate(
+        self, archive: Archive, snapshot: ChannelSnapshot, manifest: Manifest, *, overrides: bool
+    ) -> str:
+        """Return what the audit log says about the gate, or raise if it refuses the version."""
+        try:
+            defects = await self._find_blocking_defects(archive, snapshot, manifest)
+        except UnavailableError:
+            if not overrides:
+                raise
+            return ", without a result of the gate"
+        if defects and not overrides:
+            raise ConflictError(
+                f"version={manifest.version} of part_type={archive.name!r} is not promoted: "
+                f"{describe_defects(_create_block(None, defects))}. Retract those contributions, "
+                "dismiss the defects, or promote it with override_gate=True (--override-gate)"
+            )
+        return f", although {describe_defects(_create_block(None, defects))}" if defects else ""
+
+    async def promote_version(
+        self, archive: Archive, request: PromotionRequest, author: str
+    ) -> ChannelSnapshot:
+        """Return a state in which `stable` is at least the version."""
+        manifest = await archive.find_manifest(request.version)
+        while True:
+            snapshot = await read_snapshot(archive.coordinator, archive.name)
+            if snapshot.stable.version >= manifest.version:
+                await confirm_state(archive)
+                return snapshot
+            overrides = request.override_gate
+            if overrides is None:
+                overrides = snapshot.state.policy == "auto"
+            remark = await self._check_gate(archive, snapshot, manifest, overrides=overrides)
+            record = create_audit_record(
+                "promotion",
+                author=author,
+                reason=request.reason,
+                description=f"version={manifest.version}{remark}",
+            )
+            await self._move_stable(archive, snapshot, manifest, record)

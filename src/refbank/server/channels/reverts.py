@@ -1,0 +1,158 @@
+"""A revert: retract what was acknowledged after a version, then promote the result.
+
+Each step can be repeated, and a repeated request continues where the last one ended.
+"""
+
+from __future__ import annotations
+
+import itertools
+import time
+from collections.abc import Sequence
+
+import msgspec
+from blake3 import blake3
+
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.protocol.channels import (
+    PromotionRequest,
+    RevertedStation,
+    RevertPreview,
+    RevertRequest,
+    RevertResult,
+    RevertScope,
+)
+from refbank.protocol.ledger import ContributionRecord, Retraction
+from refbank.protocol.limits import MAX_SEQUENCE, PAGE_SIZE
+from refbank.protocol.records import create_audit_record
+from refbank.server.channels.promotions import REQUEST_WAIT_SECONDS, Promotions
+from refbank.server.cluster.catalog import decode_head
+from refbank.server.ingest.record_set import RecordSet
+from refbank.server.ingest.retractions import Retractions
+from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
+
+
+def _summarize_stations(records: Sequence[ContributionRecord]) -> tuple[RevertedStation, ...]:
+    receipts = [record.receipt for record in records if record.retraction is None]
+    receipts.sort(key=lambda receipt: (receipt.station_id, receipt.acknowledged_at))
+    stations = []
+    for station_id, group in itertools.groupby(receipts, lambda receipt: receipt.station_id):
+        own = list(group)
+        stations.append(
+            RevertedStation(
+                station_id=station_id,
+                contribution_count=len(own),
+                row_count=sum(receipt.row_count for receipt in own),
+                first_acknowledged_at=own[0].acknowledged_at,
+                last_acknowledged_at=own[-1].acknowledged_at,
+            )
+        )
+    return tuple(stations)
+
+
+def _describe_scope(scope: RevertScope, records: Sequence[ContributionRecord]) -> str:
+    count = sum(record.retraction is None for record in records)
+    stations = "all stations" if scope.station_ids is None else ", ".join(scope.station_ids[:20])
+    return f"to_version={scope.to_version}: {count} contributions of {stations}"
+
+
+class Reverts(Retractions):
+    async def _list_records(
+        self, snapshot: LedgerSnapshot, scope: RevertScope
+    ) -> list[ContributionRecord]:
+        target = await self._archive.find_manifest(scope.to_version)
+        station_ids = None if scope.station_ids is None else set(scope.station_ids)
+
+        def list_records() -> list[ContributionRecord]:
+            listed = self._history.list_contributions(
+                scope.head_version, None, target.next_vector_id - 1, MAX_SEQUENCE // 2
+            )
+            ids = [*(record.receipt.contribution_id for record in listed), *scope.unpublished_ids]
+            return [
+                record
+                for record in snapshot.find_records(list(dict.fromkeys(ids))).values()
+                if record.version is None or record.version > scope.to_version
+                if station_ids is None or record.receipt.station_id in station_ids
+            ]
+
+        return await self._read_locally(list_records)
+
+    async def preview_revert(
+        self, to_version: int, station_ids: tuple[str, ...] | None
+    ) -> RevertPreview:
+        await self._archive.find_manifest(to_version)
+        snapshot = await self.read_ledger(list_ledger_keys(self._name))
+        head = decode_head(snapshot.records, self._name)
+        scope = RevertScope(
+            to_version=to_version,
+            station_ids=station_ids,
+            head_version=head.version if head else to_version,
+            unpublished_ids=tuple(snapshot.unpublished),
+        )
+        records = await self._list_records(snapshot, scope)
+        return RevertPreview(scope=scope, stations=_summarize_stations(records))
+
+    async def _retract_records(
+        self, request: RevertRequest, records: Sequence[ContributionRecord], author: str
+    ) -> None:
+        ids = [record.receipt.contribution_id for record in records if record.retraction is None]
+        if not ids:
+            return
+        entry = create_audit_record(
+            "revert",
+            author=author,
+            reason=request.reason,
+            description=_describe_scope(request.scope, records),
+        )
+        record_id = blake3(msgspec.json.encode([request, author])).hexdigest(16)
+        await RecordSet(self._archive).add_records(
+            [msgspec.structs.replace(entry, record_id=record_id)]
+        )
+        for start in range(0, len(ids), PAGE_SIZE):
+            retractions = [
+                Retraction(
+                    contribution_id=contribution_id,
+                    retracted_by=author,
+                    reason=request.reason,
+                    retracted_at=entry.created_at,
+                )
+                for contribution_id in ids[start : start + PAGE_SIZE]
+            ]
+            await self.retract_contributions(retractions)
+
+    async def _wait_until_applied(self, ids: Sequence[str]) -> int:
+        """Return the first version without the rows of `ids`."""
+        signal, deadline = self._archive.version_changed, time.monotonic() + REQUEST_WAIT_SECONDS
+        while True:
+            count = signal.count
+            versions = (await self._read_locally(self._history.find_rows, ids))["retracted_version"]
+            applied_count = int((versions > 0).sum())
+            if applied_count == len(ids):
+                return int(versions.max())
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"{len(ids)} contributions of part_type={self._name!r} are retracted, and "
+                    f"versions have applied {applied_count}; repeat the request to promote the result"
+                )
+            await signal.wait_after(count, deadline - time.monotonic())
+
+    async def revert_part_type(
+        self, request: RevertRequest, author: str, promotions: Promotions
+    ) -> RevertResult:
+        scope = request.scope
+        records = await self._list_records(
+            await self.read_ledger(list_ledger_keys(self._name)), scope
+        )
+        if not records:
+            stations = "" if scope.station_ids is None else f" of station_ids={scope.station_ids}"
+            raise InvalidInputError(
+                f"part_type={self._name!r} has no contribution{stations:.300} after "
+                f"to_version={scope.to_version}, so there is nothing to revert"
+            )
+        await self._retract_records(request, records, author)
+        version = await self._wait_until_applied([r.receipt.contribution_id for r in records])
+        promotion = PromotionRequest(version=version, reason=request.reason, override_gate=False)
+        try:
+            snapshot = await promotions.promote_version(self._archive, promotion, author)
+        except ConflictError as error:
+            raise ConflictError(f"the contributions are retracted, but {error}") from error
+        return RevertResult(version=version, stable=snapshot.create_channel("stable"))

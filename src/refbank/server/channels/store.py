@@ -1,0 +1,116 @@
+"""Reads a part type's ChannelState from a quorum, and replaces it by compare-and-set.
+
+A commit neither reads nor writes the state, except that of a part type's first version. So the
+write that separates `stable` from the head is conditional on that head.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import msgspec
+
+from refbank.protocol.channels import NO_VERSION, Channel, ChannelName, ChannelState, VersionPointer
+from refbank.protocol.messages import Member
+from refbank.protocol.records import LedgerRecord
+from refbank.quorum import is_majority
+from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
+from refbank.server.cluster.broadcast import call_until_enough
+from refbank.server.cluster.catalog import decode_channel_state, decode_head
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ingest.rollbacks import refuse_after_rollback
+from refbank.server.ledger.records import encode_record_puts
+from refbank.storage.metadata import TransactionResult
+
+SAVED_CATALOG_PATH = "/internal/saved-catalog"
+
+
+@dataclass(frozen=True)
+class ChannelSnapshot:
+    name: str
+    head: VersionPointer
+    state: ChannelState
+    result: TransactionResult
+
+    @property
+    def stable(self) -> VersionPointer:
+        return self.state.stable or self.head
+
+    def create_channel(self, channel: ChannelName) -> Channel:
+        state = self.state
+        pointer = self.stable if channel == "stable" else self.head
+        details = ("promoted_at", "promoted_by", "reason", "block") if channel == "stable" else ()
+        return Channel(
+            part_type=self.name,
+            name=channel,
+            version=pointer.version,
+            digest=pointer.digest,
+            head_version=self.head.version,
+            policy=state.policy,
+            policy_revision=state.policy_revision,
+            **{field: getattr(state, field) for field in details},
+        )
+
+    def move_stable(
+        self, pointer: VersionPointer, promoted_by: str | None = None, reason: str | None = None
+    ) -> ChannelState:
+        assert pointer.version >= self.stable.version
+        is_above_claim = pointer.version >= self.state.presented_version
+        return msgspec.structs.replace(
+            self.state,
+            stable=pointer,
+            promoted_at=time.time(),
+            promoted_by=promoted_by,
+            reason=reason,
+            candidate=None,
+            block=None,
+            presented_version=0 if is_above_claim else self.state.presented_version,
+        )
+
+
+async def read_snapshot(coordinator: Coordinator, name: str) -> ChannelSnapshot:
+    reads = [prefix + name for prefix in (keys.HEADS, keys.CHANNELS, keys.ROLLBACKS)]
+    result = await coordinator.transact(reads=reads)
+    head, state = decode_head(result.records, name), decode_channel_state(result.records, name)
+    return ChannelSnapshot(name, head.pointer if head else NO_VERSION, state, result)
+
+
+async def write_state(
+    archive: Archive,
+    snapshot: ChannelSnapshot,
+    state: ChannelState,
+    *,
+    requires_head: bool = False,
+    record: LedgerRecord | None = None,
+    recipients: Iterable[Member] | None = None,
+) -> bool:
+    """Return False if the state has changed since `snapshot`, or with `requires_head` the head."""
+    name = archive.name
+    refuse_after_rollback(snapshot.result.records, name)
+    checked_keys = [keys.CHANNELS + name, keys.ROLLBACKS + name]
+    if requires_head or snapshot.state.stable is None or snapshot.head == NO_VERSION:
+        checked_keys.append(keys.HEADS + name)
+    puts = {keys.CHANNELS + name: msgspec.json.encode(state)}
+    result = await archive.coordinator.write_catalog(
+        {key: snapshot.result.get_revision(key) for key in checked_keys},
+        puts | (encode_record_puts(name, record) if record else {}),
+        recipients=recipients,
+    )
+    if result.succeeded and record is not None:
+        await archive.replicate_entries([record])
+    return result.succeeded
+
+
+async def confirm_state(archive: Archive) -> None:
+    """Return once a majority of the group has the state on disk, where a recovery finds it."""
+    peers, group = archive.coordinator.peers, archive.list_group()
+    await call_until_enough(
+        peers,
+        "saving the catalog",
+        group,
+        lambda member: peers.call_peer(member, "POST", SAVED_CATALOG_PATH),
+        lambda members: is_majority(len(members), len(group)),
+    )

@@ -6,10 +6,10 @@ from refbank.station.inspection.outcome_window import WINDOW_PART_COUNT, Outcome
 def test_the_rates_describe_only_the_recent_parts():
     window = OutcomeWindow()
     assert window.compute_rates() == (0, None, None)
-    window.add_outcome("not_inspected")
+    window.add_verdict(Verdict(outcome="not_inspected"))
     assert window.compute_rates() == (1, None, 1.0)
     for _ in range(WINDOW_PART_COUNT):
-        window.add_outcome("fail")
+        window.add_verdict(Verdict(outcome="fail"))
     assert window.compute_rates() == (WINDOW_PART_COUNT, 1.0, 0.0)
 
 

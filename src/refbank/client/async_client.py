@@ -20,6 +20,7 @@ from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.client.calls.withdrawals import WithdrawalCalls
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.connection import Connection
 from refbank.protocol.credentials import read_public_key
@@ -63,6 +64,7 @@ class AsyncClient(
         part_type: str,
         blobs: BlobStore,
         get_part_type_id: Callable[[], str | None] = lambda: None,
+        channel: ChannelName = "latest",
     ) -> VersionSource:
         """Return what a replica of `part_type` in `blobs` follows. Use it on this client's loop.
 
@@ -72,7 +74,7 @@ class AsyncClient(
         from refbank.client.version_source import ClusterVersionSource
 
         source = ClusterVersionSource(
-            self._connection, part_type, blobs, self._site, get_part_type_id
+            self._connection, part_type, blobs, self._site, get_part_type_id, channel
         )
         self._version_sources[part_type] = source
         return source

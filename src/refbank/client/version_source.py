@@ -1,4 +1,4 @@
-"""Follows one part type's head and fetches its blobs, from a node of this site if there is one."""
+"""Follows one channel of a part type and fetches its blobs, from this site if possible."""
 
 from __future__ import annotations
 
@@ -22,6 +22,7 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.confirmations import verify_confirmation
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.failover import select_error
@@ -70,11 +71,13 @@ class _Answer(NamedTuple):
     age_seconds: float  # infinite if it is unknown or not proven
 
 
-def _verify_age(token: str, nonce: str, head: HeadResponse) -> float:
+def _verify_age(token: str, nonce: str, head: HeadResponse, channel: ChannelName) -> float:
     """A plant's node could withhold versions, and claim that its old head is current."""
     statement, confirmation = read_statement(head.signed), head.confirmation
     age_seconds = math.inf if head.age_seconds is None else head.age_seconds
-    if confirmation and verify_confirmation(read_head_key(token), nonce, statement, confirmation):
+    if confirmation and verify_confirmation(
+        read_head_key(token), nonce, statement, confirmation, channel
+    ):
         return max(age_seconds, confirmation.age_seconds)
     return math.inf
 
@@ -89,8 +92,9 @@ class ClusterVersionSource:
         blobs: BlobStore,
         site: str | None,
         get_part_type_id: Callable[[], str | None] = lambda: None,
+        channel: ChannelName = "latest",
     ) -> None:
-        self._get_part_type_id = get_part_type_id
+        self._get_part_type_id, self._channel = get_part_type_id, channel
         self._connection, self._blobs, self._site = connection, blobs, site
         self._part_type, self._path = part_type, format_path(part_type, "replica")
         self._endpoints = random.sample(connection.endpoints, len(connection.endpoints))
@@ -143,9 +147,9 @@ class ClusterVersionSource:
         """Raise unless a storage node of this client's cluster has signed what `head` claims."""
         try:
             signed = verify_head(public_key, self._part_type, head.signed)
-            cluster = self._connection.cluster.identity
+            cluster, pointer = self._connection.cluster.identity, signed.get_pointer(self._channel)
             if (
-                (signed.part_type, signed.version, signed.digest)
+                (signed.part_type, pointer.version, pointer.digest)
                 != (head.part_type, head.version, head.digest)
                 or not matches_id(signed.part_type, self._get_part_type_id())
                 or cluster is None
@@ -157,6 +161,14 @@ class ClusterVersionSource:
             logger.warning("%s sent a wrong head: %s", url, error)
             self._penalize_node(url, _WRONG_BYTES_PENALTY_SECONDS)
             raise
+
+    def _check_release(self, url: str, head: HeadResponse) -> None:
+        """Release 0.5.0 signs a head without `stable`, also once the cluster has channels."""
+        known = read_statement(self._head.signed) if self._head else None
+        if self._channel == "stable" and known and known.epoch is not None:
+            statement = read_statement(head.signed)
+            if statement.epoch is None and statement.cluster == known.cluster:
+                raise UnavailableError(f"{url} names no channel: it lags, or runs release 0.5.0")
 
     async def _request_head(
         self, url: str, known_version: int | None = None, wait_seconds: float = 0.0
@@ -176,6 +188,7 @@ class ClusterVersionSource:
                     "site": self._site,
                     "part_type_id": self._get_part_type_id(),
                     "nonce": nonce,
+                    "channel": self._channel,
                 },
                 timeout_seconds=wait_seconds + _RESPONSE_SECONDS,
             )
@@ -191,7 +204,9 @@ class ClusterVersionSource:
             )
             answered_at = min(sent_at + (0 if has_changed else wait_seconds), read_uptime_seconds())
             self._verify_head(url, public_key, head)
-            return _Answer(url, head, answered_at, _verify_age(self._connection.token, nonce, head))
+            self._check_release(url, head)
+            age_seconds = _verify_age(self._connection.token, nonce, head, self._channel)
+            return _Answer(url, head, answered_at, age_seconds)
         except ValueError as error:
             failure: RefbankError = InvalidHeadError(f"{url} sent an invalid head: {error}")
         except UnavailableError as error:
@@ -309,6 +324,7 @@ class ClusterVersionSource:
             answered_at=answered_at,
             signed=head.signed,
             retracted_version=statement.retracted_version,
+            layout_digest=statement.get_pointer(self._channel).layout_digest,
         )
 
     async def fetch_blobs(self, digests: Iterable[str]) -> None:
@@ -369,8 +385,9 @@ class ClusterVersionSource:
 
     async def _create_remote_blob(self, url: str, digest: str) -> RemoteBlob:
         assert self._head is not None
+        pointer = read_statement(self._head.signed).get_pointer(self._channel)
         max_bytes = await asyncio.to_thread(
-            compute_max_blob_bytes, self._head.part_type, self._blobs, self._head.digest
+            compute_max_blob_bytes, self._head.part_type, self._blobs, pointer.blob_digest
         )
         path = f"{self._path}/blobs/{digest}"
         transport = self._connection.transport

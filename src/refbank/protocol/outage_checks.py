@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.messages import Text
 
@@ -15,6 +16,7 @@ OUTAGE_CHECKS_RESOURCE = "replica/outage-checks"
 
 class OutageCheckRequest(msgspec.Struct, frozen=True, kw_only=True):
     station_id: Text
+    channel: ChannelName = "latest"  # whose version is the head in the answer
     # A deposit: the station judges on no higher version before it has told this node.
     floor_version: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] | None = None
     # The floor on a running station's disk. A disk that later has a lower one is an old image.

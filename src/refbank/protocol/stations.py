@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.limits import MAX_SEQUENCE
 
 REPORT_INTERVAL_SECONDS = 60.0
@@ -53,6 +54,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     session_id: _SessionId  # random for each open Station
     # Of its state directory. Their last reports can arrive after this session's first.
     previous_session_ids: Annotated[tuple[_SessionId, ...], Meta(max_length=MAX_SESSION_COUNT)] = ()
+    channel: ChannelName = "latest"
     version: _Version | None = None  # the station's floor
     part_type_id: Annotated[str, Meta(max_length=100)] | None = None
     needs_recalibration: bool = False
@@ -67,6 +69,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe
     reject_rate: _Share | None = None  # of the parts that passed or failed
     uninspected_share: _Share | None = None
+    guarded_share: _Share = 0.0  # of its recent parts: those that needed removed rows to pass
     has_shift: bool = False  # its recent parts differ from its calibration parts
     unconfirmed_batch_count: Annotated[int, Meta(ge=0)] = 0
     # The oldest of them.

@@ -14,7 +14,7 @@ from refbank.system.clock import read_uptime_seconds
 
 @dataclass(frozen=True, kw_only=True)
 class HeadNotice:
-    """The newest committed version that the answering node knows."""
+    """The newest version of the source's channel that the answering node knows."""
 
     part_type: PartType
     version: int  # 0 before the first version
@@ -26,6 +26,7 @@ class HeadNotice:
     answered_at: float = field(default_factory=read_uptime_seconds)
     signed: SignedHead | None = None
     retracted_version: int | None = None  # as in HeadStatement
+    layout_digest: str | None = None  # as in VersionPointer
 
 
 class BlobSource(Protocol):
@@ -40,7 +41,10 @@ class BlobSource(Protocol):
 
 
 class VersionSource(BlobSource, Protocol):
-    """The source of one part type for a subscriber outside the cluster."""
+    """The source of one channel of a part type, for a subscriber outside the cluster.
+
+    For it, the head is the newest version of that channel.
+    """
 
     async def wait_for_head(self, known_version: int | None, wait_seconds: float) -> HeadNotice:
         """Return the head once it is above `known_version`, or else after about `wait_seconds`.

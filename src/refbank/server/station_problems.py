@@ -39,8 +39,15 @@ def _add_report_age(
     return msgspec.structs.replace(problem, message=message)
 
 
-def lags_retraction(report: StationReport, retracted_version: int) -> bool:
-    """`retracted_version` is the newest version that retracts a contribution, or 0."""
+def lags_retraction(
+    report: StationReport, retracted_version: int, stable_version: int | None = None
+) -> bool:
+    """`retracted_version` is the newest version that retracts a contribution, or 0.
+
+    A station that has `stable_version` of its channel does not lag: its removal guard applies.
+    """
+    if report.channel == "stable" and stable_version is not None:
+        retracted_version = min(retracted_version, stable_version)
     return has_replica(report) and 0 < (report.loaded_version or 0) < retracted_version
 
 
@@ -97,17 +104,32 @@ def _find_sync_problems(part_type: str, received: ReceivedReport) -> Iterator[Pr
 
 
 def find_station_problems(
-    part_type: str, received: ReceivedReport, retracted_version: int, now: float
+    part_type: str,
+    received: ReceivedReport,
+    retracted_version: int,
+    now: float,
+    stable_version: int | None = None,
 ) -> Iterator[Problem]:
-    for problem in _find_reported_problems(part_type, received, retracted_version):
+    for problem in _find_reported_problems(part_type, received, retracted_version, stable_version):
         yield _add_report_age(problem, part_type, received, now)
 
 
 def _find_reported_problems(
-    part_type: str, received: ReceivedReport, retracted_version: int
+    part_type: str, received: ReceivedReport, retracted_version: int, stable_version: int | None
 ) -> Iterator[Problem]:
-    subject = f"{part_type}/{received.station_id}"
-    if lags_retraction(received.report, retracted_version):
+    subject, report = f"{part_type}/{received.station_id}", received.report
+    is_kept_back = stable_version is not None and (report.version or 0) < retracted_version
+    if report.guarded_share > 0 and is_kept_back and not report.is_closed:
+        yield Problem(
+            kind="stable_lacks_repair",
+            subject=subject,
+            message=f"Station {received.station_id} has refused {report.guarded_share:.1%} of its "
+            f"last {report.recent_part_count} parts of {part_type}, which pass on version "
+            f"{report.version} only because of removed rows. Some may be good parts. Version "
+            f"{retracted_version} is the first that has replaced all of those rows; promote it or "
+            "a later one.",
+        )
+    if lags_retraction(report, retracted_version, stable_version):
         yield Problem(
             kind="station_lags_retraction",
             subject=subject,
@@ -121,7 +143,7 @@ def _find_reported_problems(
             kind="station_replica_stuck",
             subject=subject,
             message=f"The replica of station {received.station_id} on {part_type} does not follow "
-            f"the head; {received.report.replica_stall}",
+            f"its channel; {received.report.replica_stall}",
         )
     share = received.report.uninspected_share or 0.0
     if share > _MAX_UNINSPECTED_SHARE and not received.report.is_closed:

@@ -230,10 +230,15 @@ class StationReports:
             for received in self.get_table(name).list_reports(now):
                 yield name, received, version
 
+    def _get_stable_version(self, name: str) -> int | None:
+        stable = self._catalog.get_separate_stable(name)
+        return None if stable is None else stable.version
+
     def list_problems(self) -> Iterator[Problem]:
         now = time.time()
         for name, received, retracted_version in self._list_collected(now):
-            yield from find_station_problems(name, received, retracted_version, now)
+            stable_version = self._get_stable_version(name)
+            yield from find_station_problems(name, received, retracted_version, now, stable_version)
         for name in self._list_collected_names():
             yield from find_threshold_problems(name, self.get_table(name).list_reports(now), now)
 
@@ -248,7 +253,9 @@ class StationReports:
                     scoring_reason=report.scoring_reason,
                     loaded_version=report.loaded_version,
                     reported_at=received.received_at,
-                    lags_retraction=lags_retraction(report, retracted_version),
+                    lags_retraction=lags_retraction(
+                        report, retracted_version, self._get_stable_version(name)
+                    ),
                     threshold=report.threshold,
                     recent_part_count=report.recent_part_count,
                     reject_rate=report.reject_rate,

@@ -78,7 +78,7 @@ class Components:
             properties = self.database.read_properties()
             self._floor = VersionFloor(directory / "floor")
             stack.callback(self._floor.close)
-            cluster_scorer = ClusterScorer(client, part_type, self._floor)
+            cluster_scorer = ClusterScorer(client, part_type, self._floor, options.channel)
             type_binding = PartTypeBinding(self.database, client, read_deletion(directory))
             stack.callback(type_binding.close)
             self.bank = PartTypeClient(
@@ -88,6 +88,7 @@ class Components:
                 options.extractor_id,
                 cluster_scorer,
                 DEFAULT_TIMEOUT_SECONDS,
+                options.channel,
             )
             self.binding = ClusterBinding(directory, self.bank, self._floor, properties.cluster)
             stack.callback(self.binding.close)
@@ -288,8 +289,13 @@ class Components:
         return self._fetch_dimension(timeout_seconds)
 
     def get_sync_bank(self, timeout_seconds: float) -> PartTypeClient:
-        scorer = SyncScorer(self.paths, self.bank.client, self.options.part_type)
-        return dataclasses.replace(self.bank, scorer=scorer, timeout_seconds=timeout_seconds)
+        bank = dataclasses.replace(self.bank, timeout_seconds=timeout_seconds)
+        return dataclasses.replace(bank, scorer=SyncScorer(self.paths, bank))
+
+    def request_recalibration(self, head_version: int) -> None:
+        """Start one if the station's channel has moved, as far as the station knows."""
+        stable_version = self._heads.stable_version if self.options.channel == "stable" else None
+        self.calibrator.request_version(min(head_version, stable_version or head_version))
 
     def _send_report(self, session_id: str) -> ReceivedReport:
         return self.state_reader.send_report(session_id, self.is_closed)

@@ -67,7 +67,13 @@ def add_head(
     statement = read_statement(observed)
     if statement.version == 0 or (heads and is_behind(observed, heads[-1])):
         return list(heads)
-    kept = [h for h in heads if read_statement(h).digest not in (statement.digest, previous_digest)]
+    stable_version = statement.get_pointer("stable").version
+    kept = [
+        head
+        for head in heads
+        if read_statement(head).digest not in (statement.digest, previous_digest)
+        or read_statement(head).get_pointer("stable").version > stable_version
+    ]
     if len(kept) >= _MAX_HEAD_COUNT:
         del kept[len(kept) // 2]
     return [*kept, observed]
@@ -104,6 +110,12 @@ class HeadTracker:
         if given_up and self._heads and _is_same_bank(given_up, self._heads[-1]):
             self._removal_version = read_statement(given_up).version + 1
         self._epochs = EpochChecks(list(map(read_statement, self._heads)))
+        self.stable_version: int | None = None  # of the last head; None if that is `stable` itself
+        self._naming_versions: dict[
+            str, int
+        ] = {}  # by digest: the last head that had it as `stable`
+        for head in self._heads:
+            self._record_stable(read_statement(head))
         self._needs_check = self._is_requested = True
         self._is_head_served = False  # The last request got the newest stored head, or a later one.
         self._checked_at, self._is_stopping = time.monotonic(), False
@@ -169,6 +181,17 @@ class HeadTracker:
     def observe_head_epoch(self, head: HeadStatement) -> None:
         """Check the stored heads at once if the epoch is new. Never waits for any I/O."""
         self._observe_epoch(get_head_epoch(head))
+        self._record_stable(head)
+
+    def _record_stable(self, head: HeadStatement) -> None:
+        self.stable_version = None if head.stable is None else head.stable.version
+        if head.stable is not None:
+            with self._changed:
+                versions = dict(list(self._naming_versions.items())[-_MAX_HEAD_COUNT:])
+                versions[head.stable.digest] = max(
+                    versions.pop(head.stable.digest, 0), head.version
+                )
+                self._naming_versions = versions
 
     def _observe_epoch(self, epoch: Epoch) -> None:
         if not self._epochs.is_known(epoch):
@@ -210,6 +233,8 @@ class HeadTracker:
         is_own = get_cluster_id(stored.cluster) == get_cluster_id(self._binding.identity)
         if not is_own or version >= (stored.retracted_version or 0):
             return False
+        if stored.stable is not None and version > stored.stable.version:
+            return False  # A station above its channel stays there, and its guard applies.
         if self._is_head_served:
             with contextlib.suppress(RefbankError):
                 head = self._client.get_signed_head(
@@ -229,11 +254,14 @@ class HeadTracker:
         if not is_local:  # A replica's epoch comes with its head.
             cluster_id = get_cluster_id(self._binding.identity)
             self._observe_epoch(identify_epoch(cluster_id, result.epoch, version))
+        is_checked = self._wait_for_epoch_checks(version, timeout_seconds / 2)
+        # `stable` is in the chain of the head that names it, whose removals the guard applies.
+        guarded_version = max(version, self._naming_versions.get(digest, 0))
         if (
-            not self._wait_for_epoch_checks(version, timeout_seconds / 2)
-            or (not is_local and self._may_have_lost_removal(version, timeout_seconds))
+            not is_checked
+            or (not is_local and self._may_have_lost_removal(guarded_version, timeout_seconds))
             or self._awaits_removals()
-            or version < max(self._removal_version, self._removals.removal_version)
+            or guarded_version < max(self._removal_version, self._removals.removal_version)
         ):
             return (
                 f"after a restore or a recovery, version={version} may hold retracted rows; "

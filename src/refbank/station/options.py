@@ -9,6 +9,7 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.channels import ChannelName, validate_channel
 from refbank.station.replica.status import ScoringMode
 from refbank.system.cores import count_available_cores
 
@@ -32,6 +33,7 @@ class StationOptions:
     part_type: str
     station_id: str
     extractor_id: str | None
+    channel: ChannelName
     scoring: ScoringMode
     thread_count: int
     replica_memory_bytes: int | None
@@ -61,6 +63,7 @@ class StationOptions:
             raise InvalidInputError(
                 f"trust_stored_version={self.trust_stored_version!r}; expected True or False"
             )
+        validate_channel(self.channel)
         if self.scoring not in ("auto", "local", "cluster"):
             raise InvalidInputError(
                 f"scoring={self.scoring!r}; expected 'auto', 'local' or 'cluster'"

@@ -12,6 +12,7 @@ from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.backups import BACKUP_WAIT_SECONDS
 from refbank.protocol.call_options import CallOptions, Priority
+from refbank.protocol.channels import Channel, ChannelName
 from refbank.protocol.ledger import ContributionRecord
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery, ScoreResult
@@ -31,6 +32,7 @@ class PartTypeClient:
     extractor_id: str | None
     scorer: BankScorer[ScoreResult]  # on the replica or the cluster; all else asks the cluster
     timeout_seconds: float  # of each call
+    channel: ChannelName = "latest"  # of the station's verdicts
 
     @property
     def part_type_id(self) -> str | None:
@@ -48,6 +50,12 @@ class PartTypeClient:
         except NotFoundError:
             self.client.get_part_type(self.part_type, timeout_seconds=self.timeout_seconds)
             return None
+
+    def read_channel(self) -> Channel:
+        """Return the station's channel from a quorum. No floor rises."""
+        return self.client.get_channel(
+            self.part_type, self.channel, raises_floor=False, timeout_seconds=self.timeout_seconds
+        )
 
     def has_version(self, version: int, digest: str) -> bool:
         """Return False if a restore from a backup has dropped the version from the history."""

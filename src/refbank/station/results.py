@@ -8,6 +8,7 @@ from typing import Any, Literal
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.protocol.channels import ChannelName
 from refbank.search import Residency
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.replica.status import ScoringPath
@@ -81,6 +82,7 @@ class StationState:
     # copies of a withdrawn batch.
     suspect_contribution_ids: list[str]
     suspect_batch_ids: list[int]  # of those patches, as far as known; `withdraw_batch` removes one
+    channel: ChannelName
     floor_version: int | None
     calibration: Calibration | None
     needs_recalibration: bool

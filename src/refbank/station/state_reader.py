@@ -84,6 +84,7 @@ class StateReader:
             session_id=session_id,
             previous_session_ids=self.reports.previous_session_ids,
             part_type_id=self.bank.part_type_id,
+            channel=self.bank.channel,
             version=None if floor is None else floor[0],
             needs_recalibration=self._needs_recalibration(),
             has_young_bank=bool(threshold and threshold.calibration.has_young_bank),
@@ -97,6 +98,7 @@ class StateReader:
             recent_part_count=rates.part_count,
             reject_rate=rates.reject_rate,
             uninspected_share=rates.uninspected_share,
+            guarded_share=rates.guarded_share,
             has_shift=self.monitor.has_shift,
             unconfirmed_batch_count=len(unconfirmed_ids),
             unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
@@ -157,6 +159,7 @@ class StateReader:
                 suspect_batch_ids=sorted(
                     {i for entry in suspects for i in entry.list_suspect_batch_ids(quarantined_ids)}
                 ),
+                channel=self.bank.channel,
                 floor_version=None if floor is None else floor[0],
                 calibration=None if threshold is None else threshold.calibration,
                 needs_recalibration=self._needs_recalibration(),

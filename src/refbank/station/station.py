@@ -22,6 +22,7 @@ from refbank.errors import (
     OverloadedError,
     RefbankError,
 )
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.decision_replies import WithdrawnContributionIds
 from refbank.protocol.identity import get_cluster_id
@@ -93,6 +94,7 @@ class Station:
         station_id: str,
         state_directory: Path | str,
         extractor_id: str | None = None,
+        channel: ChannelName = "stable",
         scoring: ScoringMode = "auto",
         thread_count: int | None = None,
         replica_memory_bytes: int | None = None,
@@ -109,6 +111,8 @@ class Station:
     ) -> None:
         """Open or create the state, also while the cluster is unreachable.
 
+        Verdicts follow `channel`: "stable" has the promoted versions, and "latest" every version.
+        A station that is above its channel keeps its version until the channel passes it.
         `scoring` is "local" for a replica of the bank in this process, "cluster" for the nodes, or
         "auto" for the replica whenever this credential and PC can hold it and it is loaded.
         `thread_count` threads search the replica, and as many select a summary; by default one
@@ -124,7 +128,7 @@ class Station:
         count of the smallest accepted calibration part.
         A recalibration in the background raises the threshold by at most `max_threshold_increase`,
         as a share of its lowest value since `calibrate_threshold`.
-        No part passes on a version whose last confirmation as the head is unknown or older than
+        No part passes on a version whose last confirmation as current is unknown or older than
         `max_seconds_since_confirmation`. By default, an outage never stops a running line.
         The station judges no part until a node has named the current version, since its disk could
         be an old one. With `trust_stored_version`, it judges on its replica if no node answers.
@@ -143,6 +147,7 @@ class Station:
             part_type=self.part_type,
             station_id=self.station_id,
             extractor_id=extractor_id,
+            channel=channel,
             scoring=scoring,
             thread_count=resolve_thread_count(thread_count),
             replica_memory_bytes=replica_memory_bytes,
@@ -313,7 +318,7 @@ class Station:
             components.sync_monitor.record_sync(synchronizer.last_error, budget_notice)
             if synchronizer.last_error is None:
                 # An idle line should not restart with a threshold from many versions ago.
-                components.calibrator.request_version(properties.checked_version)
+                components.request_recalibration(properties.checked_version)
                 if components.state_reader.has_foreign_uploads():
                     logger.error("another PC contributes as station_id=%r", self.station_id)
                 components.reports.request_report()
@@ -357,7 +362,7 @@ class Station:
         self._check_open()
         components.calibrator.check_not_reentrant()
         dimension = components.get_dimension(timeout_seconds)
-        floor = components.bank.client.get_floor(self.part_type)
+        floor = components.bank.client.get_floor(self.part_type, components.bank.channel)
         components.paths.wait_for_known_version(floor[0] if floor else 0, timeout_seconds)
         return dimension
 
@@ -439,7 +444,8 @@ class Station:
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
             verdict = Verdict(outcome="not_inspected", reason=f"{type(error).__name__}: {error}")
-        components.outcomes.add_outcome(verdict.outcome)
+        if components.outcomes.add_verdict(verdict):
+            components.reports.request_report()
         cluster_id = get_cluster_id(components.binding.identity)
         components.audit.add_record(
             create_record(verdict, valid_part_id, self._clock(), cluster_id)

@@ -29,7 +29,6 @@ from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.node import Node
 
 
-
 class PreviewQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     to_version: Version
     station_ids: str | None = None  # separated by commas; by default all
@@ -44,7 +43,13 @@ class ChannelApi:
             Endpoint(
                 "GET", PART_TYPE + "/channels/{channel}", self.get_channel, EVERYONE, "storage"
             ),
-            Endpoint("PUT", PART_TYPE + "/promotion-policy", self.set_promotion_policy, REVIEWERS, "group"),
+            Endpoint(
+                "PUT",
+                PART_TYPE + "/promotion-policy",
+                self.set_promotion_policy,
+                REVIEWERS,
+                "group",
+            ),
             Endpoint("POST", PART_TYPE + "/promotions", self.promote_version, REVIEWERS, "group"),
             Endpoint("GET", PART_TYPE + "/revert-preview", self.preview_revert, READERS, "group"),
             Endpoint("POST", PART_TYPE + "/reverts", self.revert_part_type, REVIEWERS, "group"),
@@ -64,7 +69,10 @@ class ChannelApi:
         return create_json_response(snapshot.create_channel(channel))
 
     async def set_promotion_policy(self, request: web.Request) -> web.Response:
-        message, author = await read_message(request, PolicyRequest), request[CREDENTIAL_KEY].subject
+        message, author = (
+            await read_message(request, PolicyRequest),
+            request[CREDENTIAL_KEY].subject,
+        )
         archive = await self._open_archive(request, "set a promotion policy")
         snapshot = await self._node.channels.set_policy(archive, message, author)
         return create_json_response(snapshot.create_channel("stable"))
@@ -93,7 +101,10 @@ class ChannelApi:
         return create_json_response(preview)
 
     async def revert_part_type(self, request: web.Request) -> web.Response:
-        message, author = await read_message(request, RevertRequest), request[CREDENTIAL_KEY].subject
+        message, author = (
+            await read_message(request, RevertRequest),
+            request[CREDENTIAL_KEY].subject,
+        )
         reverts = Reverts(await self._open_archive(request, "revert a part type"))
         result = await reverts.revert_part_type(message, author, self._node.channels)
         return create_json_response(result)

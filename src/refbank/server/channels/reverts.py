@@ -131,7 +131,7 @@ class Reverts(Retractions):
             if time.monotonic() >= deadline:
                 raise UnavailableError(
                     f"{len(ids)} contributions of part_type={self._name!r} are retracted, and "
-                    f"versions have applied {applied_count}; repeat the request to promote the result"
+                    f"versions have applied {applied_count}; repeat the request"
                 )
             await signal.wait_after(count, deadline - time.monotonic())
 

@@ -6,6 +6,7 @@ from __future__ import annotations
 import asyncio
 
 from refbank.banks.store import read_manifest
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.manifests import list_replica_blobs
 from refbank.protocol.messages import Credential
 from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
@@ -31,12 +32,12 @@ class OutageChecks:
             self._deposits.clear()
             self._stored_versions.clear()
 
-    async def _has_head_blobs(self, name: str) -> bool:
-        if (head := self._catalog.heads.get(name)) is None:
+    async def _has_head_blobs(self, name: str, channel: ChannelName) -> bool:
+        if (pointer := self._catalog.get_channel_pointer(name, channel)).version == 0:
             return True
         blobs = (await self._archives.open_archive(name)).store.blobs
         try:
-            manifest = await asyncio.to_thread(read_manifest, blobs, head.digest)
+            manifest = await asyncio.to_thread(read_manifest, blobs, pointer.blob_digest)
         except MissingBlobError:
             return False
         return not await asyncio.to_thread(blobs.find_missing, list_replica_blobs(manifest))
@@ -57,7 +58,7 @@ class OutageChecks:
             if version is not None and (key in versions or len(versions) < _MAX_DEPOSIT_COUNT):
                 versions[key] = max(versions.get(key, 0), version)
         return OutageCheck(
-            can_serve_head=has_version or await self._has_head_blobs(name),
+            can_serve_head=has_version or await self._has_head_blobs(name, request.channel),
             deposited_version=self._deposits.get(key),
             stored_version=self._stored_versions.get(key),
         )

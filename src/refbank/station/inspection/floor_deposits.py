@@ -60,7 +60,9 @@ class FloorDeposits:
         self, urls: Collection[str], timeout_seconds: float, version: int | None = None
     ) -> dict[str, OutageCheck]:
         """Return the answers by URL. With `version`, deposit it."""
-        request = OutageCheckRequest(station_id=self._station_id, floor_version=version)
+        request = OutageCheckRequest(
+            station_id=self._station_id, channel=self._bank.channel, floor_version=version
+        )
         checks = self._bank.client.check_outage(
             self._bank.part_type, urls, request, timeout_seconds=timeout_seconds
         )

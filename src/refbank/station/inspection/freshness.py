@@ -23,7 +23,7 @@ def check_freshness(
     elif max_seconds is not None and (age_seconds is None or age_seconds > max_seconds):
         age = "at an unknown time" if age_seconds is None else f"{age_seconds:.0f} s ago"
         reason = (
-            f"version={verdict.version} was last confirmed as the head {age}; expected at most "
+            f"version={verdict.version} was last confirmed as current {age}; expected at most "
             f"max_seconds_since_confirmation={max_seconds:g}"
         )
     else:

@@ -205,7 +205,9 @@ class Inspector:
             confirmed_at = self.paths.replica.get_confirmation_time(result.digest)
         else:
             client = self.bank.client
-            confirmed_at = client.get_confirmation_time(self.bank.part_type, result.version)
+            confirmed_at = client.get_confirmation_time(
+                self.bank.part_type, result.version, self.bank.channel
+            )
         return None if confirmed_at is None else read_uptime_seconds() - confirmed_at
 
     def _apply_threshold(
@@ -266,6 +268,9 @@ class Inspector:
             manifest.version, _REPLICA_ADOPTION_SECONDS, manifest.previous_digest
         )
         self.floor.store_ahead(manifest.version, manifest.digest)
+
+    def get_floor(self) -> tuple[int, str]:
+        return max(filter(None, [(0, ""), self.floor.value, self.floor.stored_value]))
 
     def announce_version(self, version: int) -> None:
         self.calibrator.request_version(version)

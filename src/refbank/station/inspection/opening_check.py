@@ -26,7 +26,7 @@ logger = logging.getLogger(__name__)
 
 
 class OpeningCheck:
-    """Raises the floor to the highest head that the nodes know, once. Thread-safe.
+    """Raises the floor to the head of the station's channel, once. Thread-safe.
 
     The stored floor is enough while no node can serve a higher head, if a node's deposit proves
     that floor to be current. With `trust_stored_version`, it needs no proof and no answering node.
@@ -63,22 +63,26 @@ class OpeningCheck:
         started_at = read_uptime_seconds()
         try:
             bank = dataclasses.replace(self._bank, timeout_seconds=quorum_timeout_seconds)
-            manifest = bank.read_head()
+            channel = bank.read_channel()
         except UnavailableError:
             if self._floor.value is None:  # After a lost disk, nothing bounds a stale node's error.
                 raise
             self._adopt_head(self._find_required_head(), quorum_timeout_seconds)
             return
-        head = (0, "") if manifest is None else (manifest.version, manifest.digest)
-        self._adopt_head(head, quorum_timeout_seconds)
-        if self._paths.replica is not None and manifest is not None:
-            self._paths.replica.confirm_head(manifest.digest, started_at)
+        self._adopt_head((channel.version, channel.digest), quorum_timeout_seconds)
+        version, digest = self._floor.value or (0, "")  # It may be above the channel.
+        if self._paths.replica is not None and channel.version > 0:
+            is_in_chain = version <= channel.head_version and channel.version < channel.head_version
+            self._paths.replica.confirm_head(digest if is_in_chain else channel.digest, started_at)
 
     def _find_required_head(self) -> tuple[int, str]:
         """Ask every node. The station must have a stored floor."""
         bank, stored = self._bank, self._floor.stored_value or (0, "")
         heads = bank.client.poll_heads(
-            bank.part_type, part_type_id=bank.part_type_id, timeout_seconds=OPEN_TIMEOUT_SECONDS
+            bank.part_type,
+            channel=bank.channel,
+            part_type_id=bank.part_type_id,
+            timeout_seconds=OPEN_TIMEOUT_SECONDS,
         )
         if max(heads.values())[0] <= stored[0]:
             return max(heads.values())

@@ -55,8 +55,8 @@ def wait_until_ready(
     while True:
         now, status = time.monotonic(), paths.get_status()
         healthy_at = now if status.error is None else healthy_at
-        floor = bank.client.get_floor(bank.part_type)
-        version = max(floor[0] if floor else 0, status.head_version or 0, 1)
+        floor = bank.client.get_floor(bank.part_type, bank.channel)
+        version = max(floor[0] if floor else 0, paths.floor.version, status.head_version or 0, 1)
         may_wait = now < deadline and _should_wait_for_replica(paths.mode, status, now - healthy_at)
         if paths.replica is not None and status.version < version and may_wait:
             paths.replica.wait_for_version(version, min(deadline, now + _POLL_SECONDS))

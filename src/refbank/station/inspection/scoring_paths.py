@@ -13,10 +13,12 @@ import msgspec
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
+from refbank.protocol.channels import ChannelName
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.scoring.scorer import BankScorer
 from refbank.station.floor import VersionFloor
+from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.replica import StationReplica
 from refbank.station.replica.status import (
     PathChoice,
@@ -45,9 +47,11 @@ def _apply_floor(query: ScoreQuery, *floors: tuple[int, str] | None) -> ScoreQue
 class ClusterScorer:
     """Scores on the cluster's nodes. A live part fails at once if none is reachable."""
 
-    def __init__(self, client: Client, part_type: str, floor: VersionFloor) -> None:
+    def __init__(
+        self, client: Client, part_type: str, floor: VersionFloor, channel: ChannelName = "latest"
+    ) -> None:
         self._client, self._part_type, self._floor = client, part_type, floor
-        self._client_floor_version = 0
+        self._channel, self._client_floor_version = channel, 0
 
     def update_client_floor(self) -> None:
         """Like `raise_client_floor`, but only if that has given the client a floor before."""
@@ -66,13 +70,17 @@ class ClusterScorer:
         query: ScoreQuery,
         excluded_ids: VectorIds | None,
         options: CallOptions,
+        channel: ChannelName | None = None,
     ) -> ScoreResult:
+        """The floor may be above `stable`, so it binds only this station's calls on that one."""
         self.raise_client_floor()
-        timeout_seconds = options.timeout_seconds
+        timeout_seconds, channel = options.timeout_seconds, channel or self._channel
         return self._client.score_patches(
             self._part_type,
             patches,
             version=query.version,
+            channel=channel,
+            own_floor=self._floor.value if channel == "stable" and self._floor.version else None,
             top_count=query.top_count,
             threshold=query.threshold,
             excluded_vector_ids=excluded_ids,
@@ -218,11 +226,23 @@ class ScoringPaths:
 class SyncScorer:
     """Scores for a sync, which keeps its own floor in the client: the head that it has read.
 
-    That floor never binds a verdict on the replica.
+    That floor binds no verdict on the replica or on `stable`. While the station's channel is below
+    it, the sync scores on the cluster in every mode.
     """
 
-    def __init__(self, paths: ScoringPaths, client: Client, part_type: str) -> None:
-        self._paths, self._client, self._part_type = paths, client, part_type
+    def __init__(self, paths: ScoringPaths, bank: PartTypeClient) -> None:
+        self._paths, self._bank = paths, bank
+        self._client, self._part_type = bank.client, bank.part_type
+        self._channel_version = self._head_version = 0  # as last read
+
+    def _is_in_channel(self, version: int) -> bool:
+        """Return whether the replica has reached `version`, or is about to."""
+        if self._bank.channel == "latest" or version <= self._paths.get_status().version:
+            return True
+        if version > self._head_version:
+            channel = self._bank.read_channel()
+            self._channel_version, self._head_version = channel.version, channel.head_version
+        return version <= self._channel_version
 
     def score_patches(
         self,
@@ -235,13 +255,18 @@ class SyncScorer:
             path: ScoringPath, scorer: BankScorer[ScoreResult], call: CallOptions
         ) -> ScoreResult:
             if path == "cluster":
-                return scorer.score_patches(patches, query, excluded_ids, call)
-            floor_query = _apply_floor(query, self._client.get_floor(self._part_type))
+                cluster_scorer = self._paths.cluster_scorer
+                return cluster_scorer.score_patches(patches, query, excluded_ids, call, "latest")
             result = scorer.score_patches(patches, floor_query, excluded_ids, call)
             self._client.raise_floor(self._part_type, result.version, result.digest)
             return result
 
+        floor_query = _apply_floor(query, self._client.get_floor(self._part_type))
         paths = self._paths.select_paths().paths
-        if self._paths.mode == "auto":
-            paths = ("local", "cluster") if paths[0] == "local" else ("cluster",)
+        if paths[0] == "cluster" or not self._is_in_channel(
+            floor_query.version or floor_query.min_version or 0
+        ):
+            paths = ("cluster",)
+        elif self._paths.mode == "auto":
+            paths = ("local", "cluster")
         return self._paths.run_on_paths(score_on_path, options, paths)

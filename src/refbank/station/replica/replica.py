@@ -1,4 +1,4 @@
-"""A station's replica: all shards of its part type, which a thread keeps at the head."""
+"""A station's replica: all shards of its part type, which a thread keeps at its channel."""
 
 from __future__ import annotations
 
@@ -77,6 +77,9 @@ logger = logging.getLogger(__name__)
 class VersionListener(Protocol):
     def prepare_version(self, scorer: LocalScorer, manifest: Manifest) -> None:
         """Do what the first verdict on `manifest` would do. An error prevents the switch."""
+
+    def get_floor(self) -> tuple[int, str]:
+        """Return the station's version and digest, or version 0."""
 
     def announce_version(self, version: int) -> None:
         """The replica has switched to `version` or cannot leave it; with 0 it has none."""
@@ -387,6 +390,17 @@ class StationReplica:
             await self._check_cluster()
         if get_cluster_id(notice.cluster) != get_cluster_id(self._binding.identity):
             raise ForeignClusterError("the cluster changed while its head was read")
+        return self._apply_floor(notice)
+
+    def _apply_floor(self, notice: HeadNotice) -> HeadNotice:
+        """A station above its channel keeps its version, which the notice then confirms."""
+        head_version = read_statement(notice.signed).version if notice.signed else 0
+        if notice.version < head_version:
+            version, digest = self._listener.result().get_floor()
+            if notice.version < version <= head_version:
+                return dataclasses.replace(
+                    notice, version=version, digest=digest, layout_digest=None
+                )
         return notice
 
     async def _check_cluster(self) -> None:
@@ -450,7 +464,7 @@ class StationReplica:
         if (served := self._subscriber.served) is not None and served.version > notice.version:
             manifest = served  # A node lags, and the stored version has failed to load.
         else:
-            manifest = await self._subscriber.fetch_manifest(notice.digest)
+            manifest = await self._subscriber.fetch_manifest(notice.layout_digest or notice.digest)
             if (manifest.part_type, manifest.version) != (self._part_type, notice.version):
                 raise UnavailableError(
                     f"the head version={notice.version} names version={manifest.version} of "

@@ -31,7 +31,10 @@ class ClientSource:
         async def run_call(client: AsyncClient) -> T:
             if self._source is None:
                 self._source = client.create_version_source(
-                    self._bank.part_type, self._blobs, lambda: self._bank.part_type_id
+                    self._bank.part_type,
+                    self._blobs,
+                    lambda: self._bank.part_type_id,
+                    self._bank.channel,
                 )
             return await call(self._source)
 

@@ -126,7 +126,7 @@ class StationSubscriber(Subscriber):
 
     async def load_head(self, manifest: Manifest) -> LoadedVersion:
         """It waits for new bases only if the version's changes are out of reach."""
-        if (loaded := self._versions.get(manifest.digest)) is not None:
+        if (loaded := self._versions.get(manifest.blob_digest)) is not None:
             return loaded
         digests = list_replica_blobs(manifest)
         await self._delete_unused_blobs(digests)
@@ -144,7 +144,7 @@ class StationSubscriber(Subscriber):
             try:
                 await self._reserve_memory(manifest, new_layouts.values())
                 shards = range(len(manifest.shards))
-                return await self.load_version(manifest.digest, shards, self._count_threads())
+                return await self.load_version(manifest.blob_digest, shards, self._count_threads())
             finally:
                 self._pending_bytes = 0.0
         except OSError:
@@ -201,9 +201,11 @@ class StationSubscriber(Subscriber):
 
     def _encode_version(self, loaded: LoadedVersion) -> str:
         if not _has_own_layouts(loaded):
-            return loaded.manifest.digest
+            return loaded.manifest.blob_digest
         assert self._origin is not None
-        own = _OwnLayouts(loaded.manifest.digest, self._origin.digest, _list_layouts(loaded))
+        own = _OwnLayouts(
+            loaded.manifest.blob_digest, self._origin.blob_digest, _list_layouts(loaded)
+        )
         return msgspec.json.encode(own).decode()
 
     async def stage_version(self, loaded: LoadedVersion) -> None:
@@ -327,7 +329,7 @@ class StationSubscriber(Subscriber):
         if self.served is None or self._origin is None:
             return []
         segments = [digest for layout in self._served_layouts for digest in layout.list_blobs()]
-        return [self.served.digest, self._origin.digest, self._origin.router, *segments]
+        return [self.served.blob_digest, self._origin.blob_digest, self._origin.router, *segments]
 
     async def _delete_unused_blobs(self, kept_digests: Collection[str]) -> None:
         """Also delete the partial downloads of other blobs."""

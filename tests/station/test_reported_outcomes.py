@@ -1,16 +1,17 @@
 """The status shows each station's threshold and outcomes, and names an outlying threshold."""
 
+from refbank import Verdict
 from refbank.station.inspection.outcome_window import WINDOW_PART_COUNT, OutcomeWindow
 
 
 def test_the_rates_describe_only_the_recent_parts():
     window = OutcomeWindow()
-    assert window.compute_rates() == (0, None, None)
+    assert window.compute_rates() == (0, None, None, 0.0)
     window.add_verdict(Verdict(outcome="not_inspected"))
-    assert window.compute_rates() == (1, None, 1.0)
+    assert window.compute_rates() == (1, None, 1.0, 0.0)
     for _ in range(WINDOW_PART_COUNT):
         window.add_verdict(Verdict(outcome="fail"))
-    assert window.compute_rates() == (WINDOW_PART_COUNT, 1.0, 0.0)
+    assert window.compute_rates() == (WINDOW_PART_COUNT, 1.0, 0.0, 0.0)
 
 
 def test_the_status_names_the_station_with_a_far_higher_threshold(line):

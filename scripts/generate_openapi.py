@@ -17,6 +17,7 @@ from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import (
     backups,
+    channels,
     decision_replies,
     evaluation,
     ledger,
@@ -53,6 +54,7 @@ from refbank.server.api import (
     versions,
 )
 from refbank.server.api.application import list_endpoints
+from refbank.server.api.channels import PreviewQuery
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
 from refbank.server.api.withdrawals import TraceQuery
@@ -371,6 +373,28 @@ OPERATIONS = {
     ),
     "get_head": Operation("Read the newest manifest from a quorum.", Manifest),
     "get_manifest": Operation("Read a manifest. Its digest is the BLAKE3 of the body.", Manifest),
+    "get_channel": Operation("Read the channel stable or latest from a quorum.", channels.Channel),
+    "set_promotion_policy": Operation(
+        "Set how stable moves: to each version that passes the gate, or only by a promotion.",
+        channels.Channel,
+        channels.PolicyRequest,
+    ),
+    "promote_version": Operation(
+        "Move stable forward. Repeat it after 503, while an old version is indexed again.",
+        channels.Channel,
+        channels.PromotionRequest,
+    ),
+    "preview_revert": Operation(
+        "List by station what was acknowledged after a version.",
+        channels.RevertPreview,
+        query=PreviewQuery,
+    ),
+    "revert_part_type": Operation(
+        "Retract the scope of a preview, and promote the result through the gate. Repeat it after "
+        "503, while the version is merged.",
+        channels.RevertResult,
+        channels.RevertRequest,
+    ),
     "get_router": Operation("Read a version's router.", Content("The encoded router.")),
     "list_contributions": Operation(
         f"List up to {PAGE_SIZE} of a version's contributions, in ledger order.",
@@ -532,6 +556,8 @@ OPERATIONS = {
 
 PARAMETER_DESCRIPTIONS = {
     "version": "Exactly this version.",
+    "channel": "latest is every version, and stable only the promoted ones.",
+    "station_ids": "Separated by commas.",
     "min_version": "The client's floor: the highest version that it has seen.",
     "excluded_count": "The patch count, if the body ends with one int64 vector ID for each patch: "
     "a row that the patch ignores.",

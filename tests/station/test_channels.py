@@ -115,7 +115,7 @@ def test_a_station_stays_on_stable_while_it_syncs_against_the_head(line_on_each_
         open_calibrated_station(line, station_id="s2", channel="latest") as canary,
     ):
         second = line.publish_vectors(np.concatenate([novel, line.sample_patches(300)]))
-        assert wait_for_verdict(canary, novel, second).outcome == "pass"
+        assert wait_for_verdict(canary, novel, second).score < 0.1
         station.add_approved_patches(line.export_bank(second)[-20:])
         if station.get_state().unconfirmed_batch_ids:
             station.confirm_batch(*station.get_state().unconfirmed_batch_ids)
@@ -126,7 +126,7 @@ def test_a_station_stays_on_stable_while_it_syncs_against_the_head(line_on_each_
         assert station.get_state().calibration.version == first
 
         line.client.promote_version(line.part_type, second, reason="validated")
-        assert wait_for_verdict(station, novel, second).outcome == "pass"
+        assert wait_for_verdict(station, novel, second).score < 0.1
 
 
 def test_a_station_above_its_channel_keeps_its_version(line_on_each_path):

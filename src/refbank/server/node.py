@@ -21,6 +21,9 @@ from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
+from refbank.server.channels.candidates import Candidates
+from refbank.server.channels.promoter import REVIEW_INTERVAL_SECONDS, Promoter
+from refbank.server.channels.promotions import Promotions
 from refbank.server.cluster.administration import repeat_lost_revocations
 from refbank.server.cluster.backups import MAINTENANCE_INTERVAL_SECONDS, Backups
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
@@ -240,6 +243,12 @@ class Node:
             self.coordinator, placement, self.archives, space, merge_thread_count
         )
         self.reporter.add_problem_source(self._compactor.list_problems)
+        candidates = Candidates(placement, self._compactor.workers, max(merge_thread_count // 2, 1))
+        self.channels = Promotions(
+            self.catalog, self.archives, placement, candidates, self.promotion_gate
+        )
+        self._promoter = Promoter(self.coordinator, self.channels)
+        self.reporter.add_problem_source(self._promoter.list_problems)
         for pool in (self._workers, self.backlog.workers, self._compactor.workers):
             self.reporter.add_problem_source(functools.partial(pool.list_problems, config.node_id))
 
@@ -268,7 +277,8 @@ class Node:
             raise AuthenticationError(describe_revocation(credential.credential_id))
 
     async def _rerun_gate(self, name: str) -> None:
-        """No channel depends on records yet."""
+        """The records are assembled before the channels, whose gate reads them."""
+        await self.channels.rerun_gate(name)
 
     def create_ingest(self, archive: Archive) -> Ingest:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)
@@ -366,6 +376,8 @@ class Node:
                 run_periodically(self.earlier_copies.update_problems, COPY_CHECK_SECONDS),
                 run_periodically(self.backups.maintain_records, MAINTENANCE_INTERVAL_SECONDS),
                 run_periodically(self._compactor.compact_banks, 2.0),
+                run_periodically(self._promoter.follow_catalog, 60.0, changed),
+                run_periodically(self._promoter.review_lags, REVIEW_INTERVAL_SECONDS),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),
                 run_periodically(self.reporter.publish_demands, 3.0),

@@ -41,6 +41,7 @@ class Promoter:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._promotions, self._runs = promotions, SingleFlight()
         self._slots = asyncio.Semaphore(_CONCURRENT_RUN_COUNT)
+        self._changes, self._revocation_count = self._catalog.watch_part_types(), 0
         self._lags: dict[str, _Lag] = {}
         self._presented_names: set[str] = set()
 
@@ -95,7 +96,11 @@ class Promoter:
 
     async def follow_catalog(self) -> None:
         """Call it after each change of the catalog."""
-        for name in {*self._catalog.channels, *self._lags}:
+        names = set(self._changes.take_names())
+        if (count := len(self._catalog.revoked_ids)) != self._revocation_count:
+            names.update(self._lags)  # A revoked station's registrations end.
+            self._revocation_count = count
+        for name in names:
             self._update_lag(name)
             self._start_run(name, -1.0)
 

@@ -17,7 +17,7 @@ from refbank.testing.faults.disk_faults import restart_with_empty_disks
 from refbank.testing.faults.testbed import FaultTestbed
 
 _CALL_PATTERN = re.compile(r'trigger_failpoint\("([\w-]+)"\)')
-# No plant reaches these, so the faults of a line PC arm them.
+# No plant reaches these, so the faults of a line PC arm them, as they do those of a promotion.
 _LINE_FAILPOINTS = {"replica-after-codes", "replica-after-discard"}
 
 logger = logging.getLogger(__name__)
@@ -42,7 +42,7 @@ def list_failpoints() -> list[Failpoint]:
         Failpoint(name)
         for path in sorted(package_directory.rglob("*.py"))
         for name in _CALL_PATTERN.findall(path.read_text())
-        if name not in _LINE_FAILPOINTS
+        if name not in _LINE_FAILPOINTS and not name.startswith("promotion-")
     ]
 
 

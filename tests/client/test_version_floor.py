@@ -77,8 +77,11 @@ async def test_waiting_for_a_publication_raises_the_floor():
     calls = LedgerCalls(Mock(), None)
     calls._request_ledger = AsyncMock(return_value=SimpleNamespace(get_event_version=lambda _: 7))
     calls.get_manifest = AsyncMock(return_value=SimpleNamespace(digest="seven"))
+    stable = SimpleNamespace(part_type="p", name="stable", version=5, digest="five")
+    calls._request = AsyncMock(return_value=stable)
     await calls.wait_until_published(SimpleNamespace(part_type="p", contribution_id="c"))
     assert await calls.get_floor("p") == (7, "seven")
+    assert await calls.get_floor("p", "stable") == (5, "five")
 
 
 def create_overtaken_answer(scorer, version):

@@ -154,6 +154,12 @@ def test_every_operation_answers_as_described(
     message = {"reason": "test", "contribution_ids": [contribution["contribution_id"]]}
     assert len(call("retract_contributions", message, **door)) == 1
     assert call("list_packs", **door) == []
+    call("set_promotion_policy", {"policy": "manual"}, **door)
+    scope = call("preview_revert", **door, to_version=1)["scope"]
+    version = call("revert_part_type", {"scope": scope, "reason": "test"}, **door)["version"]
+    version = max(version, call("get_channel", **door, channel="stable")["version"])
+    call("promote_version", {"version": version, "reason": "test"}, **door)
+    call("set_promotion_policy", {"policy": "auto"}, **door)
     call("list_station_changes", **door, station_id="s1", after_version=1)
     call("export_retracted_vectors", **contribution, offset=10)
     call("export_withdrawn_vectors", **contribution)

@@ -29,10 +29,10 @@ def open_station(tmp_path):
         client.get_part_type.return_value = SimpleNamespace(dimension=4, part_type_id="p")
         client.send_station_report.side_effect = UnavailableError("no node takes reports")
         if head_version is None:
-            client.get_manifest.side_effect = UnavailableError("no quorum")
+            client.get_channel.side_effect = UnavailableError("no quorum")
             client.poll_heads.return_value = {"node": (1, "1")}
         head = SimpleNamespace(version=head_version, digest=str(head_version))
-        client.get_manifest.return_value = head
+        client.get_channel.return_value = head
         client.score_patches.side_effect = map(create_result, scored_versions)
         options = {"station_id": "s", "state_directory": tmp_path, "scoring": "cluster"}
         return Station(client, "p", **options), client

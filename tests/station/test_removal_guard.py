@@ -139,7 +139,7 @@ def test_the_guard_works_on_shards_of_several_nodes_and_through_a_gateway(line, 
     async def refuse_frames(*_):
         raise NodeUnreachableError("a proxy forwards no frames")
 
-    def split_shards(_, route, version):
+    def split_shards(_, route, version, channel):
         return {(shard,): line.version for shard in range(route.part_type.shard_count)}
 
     with line.open_ready_station() as station, line.hold_merges():

@@ -122,7 +122,7 @@ def test_a_trusting_station_inspects_if_the_outage_interrupts_its_catching_up(li
 
 def test_a_floor_reaches_its_deposits_before_the_disk(tmp_path):
     class Bank:
-        part_type = "p"
+        part_type, channel = "p", "stable"
 
         @property
         def client(self):

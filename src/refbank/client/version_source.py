@@ -99,6 +99,7 @@ class ClusterVersionSource:
         self._part_type, self._path = part_type, format_path(part_type, "replica")
         self._endpoints = random.sample(connection.endpoints, len(connection.endpoints))
         self._head: HeadResponse | None = None
+        self._layout_digest: str | None = None  # of its version
         self.head_url: str | None = None  # the node that sent it
         self._penalty_ends: dict[str, float] = {}
         self._unreachable_urls: set[str] = set()  # until they answer a request or a probe
@@ -315,6 +316,7 @@ class ClusterVersionSource:
             probing.cancel()
         self._head = head
         statement = read_statement(head.signed)
+        self._layout_digest = statement.get_pointer(self._channel).layout_digest
         return HeadNotice(
             part_type=head.part_type,
             version=head.version,
@@ -324,7 +326,7 @@ class ClusterVersionSource:
             answered_at=answered_at,
             signed=head.signed,
             retracted_version=statement.retracted_version,
-            layout_digest=statement.get_pointer(self._channel).layout_digest,
+            layout_digest=self._layout_digest,
         )
 
     async def fetch_blobs(self, digests: Iterable[str]) -> None:
@@ -385,9 +387,9 @@ class ClusterVersionSource:
 
     async def _create_remote_blob(self, url: str, digest: str) -> RemoteBlob:
         assert self._head is not None
-        pointer = read_statement(self._head.signed).get_pointer(self._channel)
+        manifest_digest = self._layout_digest or self._head.digest
         max_bytes = await asyncio.to_thread(
-            compute_max_blob_bytes, self._head.part_type, self._blobs, pointer.blob_digest
+            compute_max_blob_bytes, self._head.part_type, self._blobs, manifest_digest
         )
         path = f"{self._path}/blobs/{digest}"
         transport = self._connection.transport

@@ -67,7 +67,7 @@ def estimate_seconds(publisher, contributions, thread_count):
         for c in contributions
     ]
     pair_seconds = measure_stored_uploads(
-        publisher.store.directory, DIMENSION, head, uploads, [u.blob for u in uploads]
+        publisher.store.directory, DIMENSION, head, uploads, [[u.blob for u in uploads]]
     )
     size = (head.row_count if head else 0, np.array([upload.row_count for upload in uploads]))
     return [

@@ -61,7 +61,7 @@ def test_the_cost_sample_searches_bank_rows_and_uploads_apart_and_no_row_finds_i
         key = compute_digest_key(contribution.receipt.digest)
         uploads.append(Leaf(contribution.blob, 0, row_count, key))
         pair_seconds = cost_sampling.measure_stored_uploads(
-            publisher.store.directory, 8, publisher.head, uploads, [contribution.blob]
+            publisher.store.directory, 8, publisher.head, uploads, [[contribution.blob]]
         )
     assert searches == [(80, 20), (20, 20), (80, 10), (30, 10), (80, 30), (60, 30)]
     assert pair_seconds == [pytest.approx(1 / 30 / 140)]

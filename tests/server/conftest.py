@@ -15,7 +15,9 @@ from refbank.protocol.ledger import ContributionQuery, Retraction
 from refbank.protocol.manifests import Manifest, ShardLayout, encode_manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.signatures import SigningKey
+from refbank.server.api.store_batches import store_batch
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.store_requests import STORE_BATCHES_PATH
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import Coordinator
@@ -96,22 +98,29 @@ class GroupNode:
     def is_slow(self, member):
         return False
 
+    def is_congested(self):
+        return False
+
     def list_admitted(self, members):
         return [member for member in members if self._nodes[int(member.node_id)].is_admitted]
 
-    async def call_peer(self, member, method, path, message=None, timeout_seconds=None):
+    async def call_peer(self, member, method, path, message=None, chunks=(), **_):
         peer = self._nodes[int(member.node_id)]
         if path == "/internal/state":
             fields = {f.name: f.type() for f in msgspec.structs.fields(NodeState) if f.required}
             return msgspec.json.encode(fields | {"admitted": peer.is_admitted})
         if not peer.is_up:
             raise UnavailableError(f"node {member.node_id} accepts no blobs")
+        if path == STORE_BATCHES_PATH:
+            node = SimpleNamespace(archives=AsyncMock(), disk=Mock())
+            node.archives.open_archive.return_value = peer.archive
+            return msgspec.json.encode(await store_batch(node, chunks[0]))
         return await peer.archive.store_blobs(message)
 
     def reset_disk_after_next_write(self):
-        async def store_and_lose_blobs(request):
+        async def store_and_lose_blobs(*arguments, **options):
             del self.archive.store_blobs
-            await self.archive.store_blobs(request)
+            await self.archive.store_blobs(*arguments, **options)
             for digest in self.blobs.list_digests():
                 self.blobs.delete(digest)
             await self.coordinator.transact(puts={keys.DISK_RESETS + self.member.node_id: b""})

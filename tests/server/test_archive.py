@@ -4,7 +4,8 @@ import msgspec
 
 from refbank.protocol.messages import PartTypeSettings
 from refbank.server.archive import archive
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT, StoreRequest
+from refbank.server.archive.archive import RETAINED_VERSION_COUNT
+from refbank.server.archive.store_requests import StoreRequest
 from refbank.server.cluster import keys
 from refbank.server.ingest.orphaned_removals import repeat_removals
 

@@ -9,7 +9,7 @@ from refbank.deployment.surviving_stores import exclude_deleted_records
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.messages import PartTypeRequest
 from refbank.protocol.part_type_ids import check_part_type_id, parse_generation
-from refbank.server.archive.archive import StoreRequest
+from refbank.server.archive.store_requests import StoreRequest
 from refbank.server.cluster import keys, part_types
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.features import FeatureLevel
@@ -54,8 +54,8 @@ async def test_archive_of_a_lost_part_type_does_not_follow_the_next_ledger(nodes
 async def test_upload_that_outlasts_the_deletion_is_not_acknowledged(nodes):
     store_blobs = nodes[1].archive.store_blobs
 
-    async def store_and_replace(request):
-        await store_blobs(request)
+    async def store_and_replace(*arguments, **options):
+        await store_blobs(*arguments, **options)
         await replace_part_type(nodes[2])
 
     nodes[1].archive.store_blobs = store_and_replace
@@ -186,12 +186,12 @@ async def test_a_node_whose_catalog_lacks_a_retirement_acknowledges_nothing(
     node, other, _ = nodes
     store_blobs = other.archive.store_blobs
 
-    async def retire_and_store(request):
+    async def retire_and_store(request, *arguments, **options):
         await part_types.update_part_type(
             other.coordinator, other.archive.part_type, is_retired=True
         )
         if request is not None:
-            await store_blobs(request)
+            await store_blobs(request, *arguments, **options)
 
     if is_during_upload:
         other.archive.store_blobs = retire_and_store

@@ -13,6 +13,7 @@ from refbank.protocol.ledger import ContributionQuery, compute_contribution_id
 from refbank.protocol.signatures import SigningKey
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
+from refbank.server.ingest.ingest import list_upload_keys
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review import screening
 from refbank.server.review.screening_rule import ScreeningState
@@ -144,5 +145,6 @@ async def test_a_long_history_is_sampled_and_its_reference_reused_until_a_retrac
     upload = Upload(
         part_type="p", station_id="other", sequence=1, digest="a", row_count=200, residual_radius=0
     )
-    assert await screen.find_hold_reason(upload, create_rows(200, 9)) is None
-    assert "unlike" in await screen.find_hold_reason(upload, 1000 * create_rows(200, 9))
+    ledger = await node.ingest.read_ledger(list_upload_keys(upload))
+    assert await screen.find_hold_reason(upload, create_rows(200, 9), ledger) is None
+    assert "unlike" in await screen.find_hold_reason(upload, 1000 * create_rows(200, 9), ledger)

@@ -59,14 +59,21 @@ def _compute_checksums(
     return sums
 
 
-def write_contribution(blobs: BlobStore, vectors: Vectors, origins: Origins | None = None) -> str:
-    key = np.uint64(compute_digest_key(compute_vectors_digest(vectors)))
+def encode_contribution(
+    vectors: Vectors, digest: str, origins: Origins | None
+) -> list[bytes | memoryview]:
+    """Return the chunks of the blob. `digest` is that of `vectors`."""
+    key = np.uint64(compute_digest_key(digest))
     records = np.empty((len(vectors), vectors.shape[1] + 2), np.uint32)
     records[:, :-2] = vectors.view(np.uint32)
     checksums = _compute_checksums(records[:, :-2], np.arange(len(vectors)), key)
     records[:, -2:] = checksums.view(np.uint32).reshape(-1, 2)
     segment = encode_segment(CONTRIBUTION_KIND, {"records": records})
-    return blobs.write([*segment, encode_trailer(origins)])
+    return [*segment, encode_trailer(origins)]
+
+
+def write_contribution(blobs: BlobStore, vectors: Vectors, origins: Origins | None = None) -> str:
+    return blobs.write(encode_contribution(vectors, compute_vectors_digest(vectors), origins))
 
 
 def may_hold_uploads(blobs: BlobStore, digest: str) -> bool:

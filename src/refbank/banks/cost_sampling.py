@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
 
+from refbank.banks.costs import estimate_unpruned_pair_seconds
 from refbank.banks.export import read_row_ids
 from refbank.banks.store import PartTypeStore, open_blob_store
 from refbank.banks.tasks import Leaf, create_leaf_table
@@ -24,7 +25,10 @@ from refbank.vectors import Vectors
 _SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
 _MAX_SAMPLE_ROW_COUNT = 2**17
 _MAX_GROWTH = 2.0  # A sample that later uploads enlarge this much is drawn again.
-_QUERY_COUNT = 512  # of each upload; fewer share too little work to resemble a merge's batches
+_QUERY_COUNT = 512  # of each search; fewer share too little work to resemble a merge's batches
+# Uploads with this many rows in total share one search, unless that turns out to be slow.
+_POOL_ROW_COUNT, _MAX_POOL_UPLOAD_COUNT = 32_768, 64
+_MAX_POOL_SLOWDOWN = 2.0  # over a search that prunes nothing
 
 
 @dataclass(frozen=True)
@@ -54,10 +58,13 @@ class _Sample:
         index = self.upload_index.update(rows[distinct], self.row_count + distinct, [])
         return replace(self, upload_index=index, row_count=end, id_ranges=ranges)
 
-    def time_pair(self, blob: str, shuffled_rows: Vectors) -> float:
-        """The leading `shuffled_rows` are in the sample, and must not find themselves there."""
-        own_ids = np.arange(len(shuffled_rows)) + self.id_ranges[blob][0]
-        own_ids[own_ids >= self.id_ranges[blob][1]] = -1
+    def time_pair(self, rows_by_blob: dict[str, Vectors]) -> float:
+        """The leading rows of each blob are in the sample, and must not find themselves there."""
+        shuffled_rows, parts = np.concatenate(list(rows_by_blob.values())), []
+        for blob, rows in rows_by_blob.items():
+            start, end = self.id_ranges[blob]
+            parts.append(np.where((ids := start + np.arange(len(rows))) < end, ids, -1))
+        own_ids = np.concatenate(parts)
         # The first search for a tiny row builds scaled indexes, which a merge amortizes.
         if compute_norms(shuffled_rows).min() < MAX_TINY_PATCH_NORM:
             prepare_indexes([self.bank_index])
@@ -122,23 +129,48 @@ def _get_sample(
     return sample
 
 
+def _split_into_pools(uploads: Iterable[Leaf]) -> Iterator[list[Leaf]]:
+    pool: list[Leaf] = []
+    for upload in uploads:
+        row_count = upload.row_count + sum(item.row_count for item in pool)
+        if pool and (row_count > _POOL_ROW_COUNT or len(pool) == _MAX_POOL_UPLOAD_COUNT):
+            yield pool
+            pool = []
+        pool.append(upload)
+    if pool:
+        yield pool
+
+
 def measure_stored_uploads(
     directory: Path,
     dimension: int,
     head: Manifest | None,
     uploads: Sequence[Leaf],
-    measured_blobs: Sequence[str],
+    blob_groups: Sequence[Sequence[str]],
 ) -> list[float]:
-    """Return, for each of `measured_blobs`, the CPU time of one row against one other row.
+    """Return, for each blob of `blob_groups`, the CPU time of one row against one other row.
 
-    `uploads` are all that await a merge into `head`, and include `measured_blobs`. A larger index
-    prunes a larger share of its rows, so the result overestimates data that can be pruned.
+    `uploads` are all that await a merge into `head`, and include those blobs. Those of one group
+    may get their mean. A larger index prunes a larger share of its rows, so the result
+    overestimates data that can be pruned.
     """
     sample, by_blob = _get_sample(directory, dimension, head, uploads), {u.blob: u for u in uploads}
-    return [
-        sample.time_pair(b, _read_shuffled_rows(directory, dimension, by_blob[b], _QUERY_COUNT))
-        for b in measured_blobs
-    ]
+
+    def measure_pool(pool: list[Leaf]) -> list[float]:
+        share = _QUERY_COUNT / sum(upload.row_count for upload in pool)
+        rows_by_blob = {
+            u.blob: _read_shuffled_rows(directory, dimension, u, math.ceil(share * u.row_count))
+            for u in pool
+        }
+        seconds = sample.time_pair(rows_by_blob)
+        if len(pool) == 1 or seconds <= _MAX_POOL_SLOWDOWN * estimate_unpruned_pair_seconds(
+            dimension
+        ):
+            return [seconds] * len(pool)
+        return [measure_pool([upload])[0] for upload in pool]
+
+    pools = (p for group in blob_groups for p in _split_into_pools(by_blob[b] for b in group))
+    return [seconds for pool in pools for seconds in measure_pool(pool)]
 
 
 def measure_new_upload(
@@ -152,4 +184,4 @@ def measure_new_upload(
     """Like `measure_stored_uploads`, for some of the `row_count` rows of one more upload."""
     sample = _get_sample(directory, dimension, head, uploads, row_count)
     sample = sample.add_uploads({"new": shuffled_rows[: sample.count_rows(row_count)]})
-    return [sample.time_pair("new", shuffled_rows[:_QUERY_COUNT])]
+    return [sample.time_pair({"new": shuffled_rows[:_QUERY_COUNT]})]

@@ -32,9 +32,12 @@ PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_enteri
 _VERSION_SECONDS, _VERSION_SECONDS_PER_PART_TYPE = 1.0, 0.003
 
 
+def estimate_unpruned_pair_seconds(dimension: int) -> float:
+    return _UNPRUNED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
+
+
 def _fill_pair_seconds(pair_seconds: Seconds, dimension: int) -> Seconds:
-    worst_seconds = _UNPRUNED_SECONDS_PER_VALUE * max(dimension, _MIN_PAIR_VALUE_COUNT)
-    return np.nan_to_num(pair_seconds, nan=worst_seconds)
+    return np.where(np.isnan(pair_seconds), estimate_unpruned_pair_seconds(dimension), pair_seconds)
 
 
 def estimate_version_seconds(part_type_count: int) -> float:

@@ -90,12 +90,12 @@ class BlobWriter:
         self._hasher.update(chunk)
         self._file.write(chunk)
 
-    def commit(self, expected_digest: str | None = None) -> str:
+    def commit(self, expected_digest: str | None = None, *, syncs_directory: bool = True) -> str:
         """Make the blob durable and return its digest."""
         digest = self._hasher.hexdigest()
         if expected_digest not in (None, digest):
             raise UnavailableError(f"received digest {digest}; expected {expected_digest}")
-        self._file.commit(self._directory / digest)
+        self._file.commit(self._directory / digest, syncs_directory=syncs_directory)
         return digest
 
     def close(self) -> None:
@@ -211,12 +211,12 @@ class BlobStore:
     def create_writer(self) -> BlobWriter:
         return BlobWriter(self.directory)
 
-    def write(self, chunks: Iterable[bytes | memoryview]) -> str:
+    def write(self, chunks: Iterable[bytes | memoryview], *, syncs_directory: bool = True) -> str:
         """Store the concatenation of `chunks` (byte buffers) durably; return its digest."""
         with closing(self.create_writer()) as writer:
             for chunk in chunks:
                 writer.write(chunk)
-            return writer.commit()
+            return writer.commit(syncs_directory=syncs_directory)
 
     def read(self, digest: str) -> memoryview:
         """Return a verified, 64-byte aligned copy in private memory.

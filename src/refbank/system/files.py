@@ -71,8 +71,8 @@ def sync_directory(directory: Path) -> None:
             raise
 
 
-def replace_file(source: Path, target: Path) -> None:
-    """Rename durably. Windows refuses while a reader or a virus scanner has either file open."""
+def _rename_file(source: Path, target: Path) -> None:
+    """Windows refuses while a reader or a virus scanner has either file open."""
     for delay_seconds in _OPEN_FILE_RETRY_DELAYS_SECONDS if _IS_WINDOWS else ():
         try:
             source.replace(target)
@@ -81,6 +81,11 @@ def replace_file(source: Path, target: Path) -> None:
             time.sleep(delay_seconds)
     else:
         source.replace(target)
+
+
+def replace_file(source: Path, target: Path) -> None:
+    """Rename durably."""
+    _rename_file(source, target)
     sync_directory(target.parent)
 
 
@@ -196,28 +201,34 @@ class AtomicFile:
         descriptor, name = tempfile.mkstemp(dir=directory, suffix=self.SUFFIX)
         self._path = Path(name)
         self._file = os.fdopen(descriptor, "wb", buffering=0)
+        self._is_renamed = False
 
     def write(self, data: bytes | memoryview) -> None:
         remaining = memoryview(data)
         while remaining:
             remaining = remaining[self._file.write(remaining) :]
 
-    def commit(self, path: Path) -> None:
+    def commit(self, path: Path, *, syncs_directory: bool = True) -> None:
+        """Without `syncs_directory`, the name is durable only after the caller's sync."""
         os.fsync(self._file.fileno())
         self._file.close()
-        replace_file(self._path, path)
+        _rename_file(self._path, path)
+        self._is_renamed = True
+        if syncs_directory:
+            sync_directory(path.parent)
 
     def discard(self) -> None:
         """Release the file. After `commit`, the published file stays."""
         self._file.close()
-        delete_unused_file(self._path)
+        if not self._is_renamed:
+            delete_unused_file(self._path)
 
 
-def write_file_atomically(path: Path, data: bytes) -> None:
+def write_file_atomically(path: Path, data: bytes, *, syncs_directory: bool = True) -> None:
     file = AtomicFile(path.parent)
     try:
         file.write(data)
-        file.commit(path)
+        file.commit(path, syncs_directory=syncs_directory)
     finally:
         file.discard()
 
@@ -291,9 +302,10 @@ def check_file_owner(path: Path) -> None:
         )
 
 
-def write_checked_file(path: Path, content: bytes) -> None:
+def write_checked_file(path: Path, content: bytes, *, syncs_directory: bool = True) -> None:
     """Write `content` atomically, preceded by a line with its checksum."""
-    write_file_atomically(path, blake3(content).hexdigest().encode() + b"\n" + content)
+    data = blake3(content).hexdigest().encode() + b"\n" + content
+    write_file_atomically(path, data, syncs_directory=syncs_directory)
 
 
 def read_unless_damaged(path: Path) -> bytes | None:

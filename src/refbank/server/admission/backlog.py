@@ -193,6 +193,8 @@ class Backlog:
 
     def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
         """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
+        if self._get_costs(archive.part_type).has_allowance(row_count, time.monotonic()):
+            return
         verdict = self._decide_admission(archive, PendingUpload(station_id, row_count))
         if verdict.refusal and not verdict.needs_sample:
             raise _create_refusal(archive.name, verdict)
@@ -209,12 +211,14 @@ class Backlog:
         """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
         is_screened = is_screened and not has_near_zero_rows(vectors)  # Screening passes those.
         name, upload = archive.name, PendingUpload(station_id, len(vectors), math.nan, is_screened)
-        self._get_costs(archive.part_type).release_upload(contribution_id)  # of a failed attempt
+        costs, now = self._get_costs(archive.part_type), time.monotonic()
+        costs.release_upload(contribution_id)  # of a failed attempt
+        if is_screened and costs.has_allowance(len(vectors), now):
+            costs.use_allowance(len(vectors))
+            costs.reserve_upload(contribution_id, upload, now)
+            return
         if self._create_context(archive.part_type).may_rescore_much(len(vectors)):
-            costs, sample = (
-                self._get_costs(archive.part_type),
-                vectors[select_sample_indices(len(vectors))],
-            )
+            sample = vectors[select_sample_indices(len(vectors))]
             share = await costs.measure_share(archive, sample, len(vectors))
             upload = replace(upload, entering_share=share)
         if (verdict := self._decide_admission(archive, upload)).needs_sample:
@@ -232,7 +236,9 @@ class Backlog:
             )
         if verdict.refusal:
             raise _create_refusal(name, verdict)
-        self._get_costs(archive.part_type).reserve_upload(contribution_id, upload, time.monotonic())
+        costs, now = self._get_costs(archive.part_type), time.monotonic()
+        costs.reserve_upload(contribution_id, upload, now)
+        costs.renew_allowance(len(vectors), self._create_group_context(archive.part_type), now)
         self._update_estimate(name)
 
 

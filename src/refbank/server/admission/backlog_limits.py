@@ -6,6 +6,7 @@ upload counts until its version is committed, also if it is retracted.
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -25,7 +26,7 @@ MAX_BACKLOG_AGE_SECONDS = 400.0
 # One station's limit is below that of all, so that its uploads leave room for the others.
 _MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
 _MAX_BYTES, _MAX_STATION_BYTES = 4 * 2**30, 3 * 2**30
-_MAX_COUNT, _MAX_STATION_COUNT = 5000, 4000
+_MAX_COUNT, _MAX_STATION_COUNT = 10_000, 4000
 MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
 # For each merging node, of all of a group's part types. A part type may have a multiple of what
 # remains free, so that flooded ones always leave room for one with a smaller backlog.
@@ -91,11 +92,24 @@ class PendingUploads:
 
     def __init__(self, uploads: Sequence[PendingUpload]) -> None:
         self._station_indices: dict[str, int] = {}
-        indices = self._station_indices
-        self._stations = np.array([indices.setdefault(u.station_id, len(indices)) for u in uploads])
-        self._row_counts = np.array([upload.row_count for upload in uploads], np.int64)
-        self._samples = np.array([*map(_get_sample, uploads)], np.float64).reshape(-1, 2)
+        self._stations = self._row_counts = np.empty(0, np.int64)
+        self._samples = np.empty((0, 2))
+        self._append_rows(uploads)
+
+    def _append_rows(self, uploads: Sequence[PendingUpload]) -> None:
+        indices = self._station_indices = self._station_indices.copy()
+        stations = [indices.setdefault(upload.station_id, len(indices)) for upload in uploads]
+        row_counts = [upload.row_count for upload in uploads]
+        self._stations = np.concatenate([self._stations, np.array(stations, np.int64)])
+        self._row_counts = np.concatenate([self._row_counts, np.array(row_counts, np.int64)])
+        samples = np.array([*map(_get_sample, uploads)], np.float64).reshape(-1, 2)
+        self._samples = np.concatenate([self._samples, samples])
         self._cached_range: tuple[object, float, float] = None, 0.0, 0.0
+
+    def add_uploads(self, uploads: Sequence[PendingUpload]) -> PendingUploads:
+        table = copy.copy(self)
+        table._append_rows(uploads)
+        return table
 
     def estimate_seconds(self, context: MergeContext) -> Seconds:
         """Return each upload's share of the merge's duration, without the slowdown.
@@ -125,6 +139,23 @@ class PendingUploads:
             context.slowdown * least_seconds + fixed_seconds,
             context.slowdown * seconds + fixed_seconds,
         )
+
+    def has_room(self, upload_count: int, row_count: int, context: MergeContext) -> bool:
+        """Return whether that many screened uploads and rows, of any stations, need no decision."""
+        stations, row_bytes = self._stations, 4 * context.part_type.dimension
+        max_count = np.bincount(stations).max(initial=0) + upload_count
+        max_row_count = np.bincount(stations, self._row_counts).max(initial=0) + row_count
+        if (
+            len(stations) + upload_count > _MAX_COUNT
+            or max_count > _MAX_STATION_COUNT
+            or row_bytes * max_row_count > _MAX_STATION_BYTES
+            or context.may_rescore_much(row_count)
+        ):
+            return False
+        seconds = np.bincount(stations, _estimate_seconds(context, self._row_counts, self._samples))
+        slowest_id = list(self._station_indices)[seconds.argmax()] if len(stations) else ""
+        decision = self.decide_admission(PendingUpload(slowest_id, row_count), context)
+        return not (decision.refusal or decision.needs_sample)
 
     def decide_admission(self, upload: PendingUpload, context: MergeContext) -> AdmissionDecision:
         station = self._station_indices.get(upload.station_id, len(self._station_indices))

@@ -4,15 +4,19 @@ from __future__ import annotations
 
 import asyncio
 import logging
+import math
 import time
+from collections import Counter, defaultdict
+from collections.abc import Sequence
 from dataclasses import replace
+from itertools import chain
 
 import numpy as np
 
 from refbank.banks.contributions import compute_digest_key
 from refbank.banks.tasks import Leaf, create_leaf_table
 from refbank.banks.vector_reader import VectorReader
-from refbank.protocol.ledger import Contribution
+from refbank.protocol.ledger import Contribution, Receipt
 from refbank.protocol.messages import PartType
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
 from refbank.server.admission.evictions import (
@@ -29,6 +33,10 @@ from refbank.vectors import Vectors
 _RESERVATION_SECONDS = 30.0  # An admitted upload that is not in the tail by then has failed.
 _CANDIDATE_VALUE_COUNT = 2**24  # of an upload that is not stored yet, sent to the worker
 _PROBE_COUNT = 1024
+# One decision admits this many further small uploads, as if they were a single one.
+_ALLOWED_UPLOAD_COUNT, _ALLOWED_ROW_COUNT, _ALLOWANCE_SECONDS = 64, 4096, 2.0
+_MAX_ALLOWED_ROW_COUNT = _ALLOWED_ROW_COUNT // 4  # of each of those
+_MAX_SHARING_ROW_COUNT = 16_384  # of a station whose uploads are timed with other stations'
 _NEAR_ZERO_NORM_RATIO, _MAX_NEAR_ZERO_SHARE = 0.1, 0.02
 
 logger = logging.getLogger(__name__)
@@ -36,15 +44,31 @@ logger = logging.getLogger(__name__)
 
 def has_near_zero_rows(vectors: Vectors) -> bool:
     """Return whether a significant minority of the rows is much shorter than the others."""
-    probes = vectors[np.random.default_rng(0).integers(len(vectors), size=_PROBE_COUNT)]
-    norms = np.linalg.norm(probes, axis=1)
-    is_near_zero = norms < _NEAR_ZERO_NORM_RATIO * np.quantile(norms, 0.75)
-    return bool(is_near_zero.mean() > _MAX_NEAR_ZERO_SHARE)
+    if len(probes := vectors) > _PROBE_COUNT:
+        probes = vectors[np.random.default_rng(0).integers(len(vectors), size=_PROBE_COUNT)]
+    norms = np.sort(np.sqrt(np.einsum("ij,ij->i", probes, probes)))
+    near_zero_count = norms.searchsorted(_NEAR_ZERO_NORM_RATIO * norms[3 * len(norms) // 4])
+    return bool(near_zero_count > _MAX_NEAR_ZERO_SHARE * len(norms))
 
 
 def _create_leaf(contribution: Contribution) -> Leaf:
     receipt = contribution.receipt
     return Leaf(contribution.blob, 0, receipt.row_count, compute_digest_key(receipt.digest))
+
+
+def _group_by_sender(
+    measured: Sequence[Contribution], pending: Sequence[Contribution]
+) -> list[list[Contribution]]:
+    """Return the uploads that may share a measurement. A station that sends much has its own."""
+    row_counts: Counter[str] = Counter()
+    for contribution in pending:
+        row_counts[contribution.receipt.station_id] += contribution.receipt.row_count
+    groups: defaultdict[str, list[Contribution]] = defaultdict(list)
+    for contribution in measured:
+        station_id = contribution.receipt.station_id
+        is_shared = row_counts[station_id] <= _MAX_SHARING_ROW_COUNT
+        groups["" if is_shared else station_id].append(contribution)
+    return list(groups.values())
 
 
 class MergeCosts:
@@ -56,32 +80,42 @@ class MergeCosts:
         self._reservations: dict[str, tuple[float, PendingUpload]] = {}  # with their expiry times
         self._pair_seconds: dict[str, float] = {}  # by contribution ID
         self._entering_shares: dict[str, float] = {}  # likewise
-        self._uploads: PendingUploads | None = None
+        self._tail_ids: set[str] = set()
+        self._uploads: PendingUploads | None = None  # the tail and the reservations
+        self._added: list[PendingUpload] = []  # what `_uploads` still lacks of those
+        self._allowed_count = self._allowed_row_count = 0
+        self._allowed_until = -math.inf
+
+    def _describe_upload(self, receipt: Receipt) -> PendingUpload:
+        return PendingUpload(
+            receipt.station_id,
+            receipt.row_count,
+            self._pair_seconds.get(receipt.contribution_id, np.nan),
+            entering_share=self._entering_shares.get(receipt.contribution_id, np.nan),
+        )
 
     def list_tail_uploads(self, tail: Tail) -> list[PendingUpload]:
-        return [
-            PendingUpload(
-                r.station_id,
-                r.row_count,
-                self._pair_seconds.get(r.contribution_id, np.nan),
-                entering_share=self._entering_shares.get(r.contribution_id, np.nan),
-            )
-            for r in (contribution.receipt for contribution in tail.contributions)
-        ]
+        return [self._describe_upload(contribution.receipt) for contribution in tail.contributions]
 
     def update_tail(self, tail: Tail, now: float) -> None:
         if tail is not self._tail:
-            self._tail, self._uploads = tail, None
-            for contribution in tail.contributions:
-                self.release_upload(contribution.receipt.contribution_id)
-        for contribution_id, (expires_at, _) in list(self._reservations.items()):
-            if expires_at < now:
-                self.release_upload(contribution_id)
+            old, count = self._tail.contributions, len(self._tail.contributions)
+            if tail.contributions[:count][-1:] != old[-1:]:  # It has not just grown.
+                self._tail_ids, self._uploads, count = set(), None, 0
+            self._tail = tail
+            for receipt in (contribution.receipt for contribution in tail.contributions[count:]):
+                self._tail_ids.add(receipt.contribution_id)
+                if not self._reservations.pop(receipt.contribution_id, None):
+                    self._added.append(self._describe_upload(receipt))
+        while self._reservations and next(iter(self._reservations.values()))[0] < now:
+            self.release_upload(next(iter(self._reservations)))
 
     def reserve_upload(self, contribution_id: str, upload: PendingUpload, now: float) -> None:
         """Count an admitted upload until the polled tail lists it."""
-        self._reservations[contribution_id] = now + _RESERVATION_SECONDS, upload
-        self._uploads = None
+        self.release_upload(contribution_id)
+        if contribution_id not in self._tail_ids:
+            self._reservations[contribution_id] = now + _RESERVATION_SECONDS, upload
+            self._added.append(upload)
         if not np.isnan(upload.pair_seconds):
             self._pair_seconds[contribution_id] = upload.pair_seconds
         if not np.isnan(upload.entering_share):
@@ -95,7 +129,28 @@ class MergeCosts:
         if self._uploads is None:
             reserved = [upload for _, upload in self._reservations.values()]
             self._uploads = PendingUploads([*self.list_tail_uploads(self._tail), *reserved])
+        elif self._added:
+            self._uploads = self._uploads.add_uploads(self._added)
+        self._added = []
         return self._uploads
+
+    def has_allowance(self, row_count: int, now: float) -> bool:
+        """Return whether a screened upload needs no decision."""
+        max_row_count = min(self._allowed_row_count, _MAX_ALLOWED_ROW_COUNT)
+        return now < self._allowed_until and self._allowed_count > 0 and row_count <= max_row_count
+
+    def use_allowance(self, row_count: int) -> None:
+        self._allowed_count -= 1
+        self._allowed_row_count -= row_count
+
+    def renew_allowance(self, row_count: int, context: MergeContext, now: float) -> None:
+        """Call it after each admission by a decision, of an upload with `row_count` rows."""
+        self._allowed_until = -math.inf
+        if row_count <= _MAX_ALLOWED_ROW_COUNT and self.get_uploads().has_room(
+            _ALLOWED_UPLOAD_COUNT, _ALLOWED_ROW_COUNT, context
+        ):
+            self._allowed_count, self._allowed_row_count = _ALLOWED_UPLOAD_COUNT, _ALLOWED_ROW_COUNT
+            self._allowed_until = now + _ALLOWANCE_SECONDS
 
     async def measure_share(self, archive: Archive, sample: Vectors, row_count: int) -> float:
         """See `measure_entering_share`."""
@@ -129,9 +184,10 @@ class MergeCosts:
             c for c in contributions if c.receipt.contribution_id not in self._pair_seconds
         ]
         if unsampled:
-            blobs = [contribution.blob for contribution in unsampled]
+            groups = _group_by_sender(unsampled, contributions)
+            blobs = [[contribution.blob for contribution in group] for group in groups]
             results = await self._run_sampler(archive, workers, "measure_stored_uploads", blobs)
-            ids = [contribution.receipt.contribution_id for contribution in unsampled]
+            ids = [contribution.receipt.contribution_id for contribution in chain(*groups)]
             self._pair_seconds.update(zip(ids, results, strict=True))
             self._uploads = None
             seconds = round(time.monotonic() - started_at, 3)

@@ -40,6 +40,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import CONTRIBUTORS, NODES, PART_TYPE, PIECES_PATH, Endpoint
 from refbank.server.api.slow_nodes import list_usable_holders
 from refbank.server.api.staged_uploads import StagedUploads, UploadKey
+from refbank.server.api.store_batches import create_batch_endpoint
 from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
 
@@ -74,6 +75,7 @@ class UploadApi:
             Endpoint("PUT", PIECES_PATH, self.stage_piece, CONTRIBUTORS, "group", MAX_PIECE_BYTES),
             Endpoint("GET", _STAGED_PATH, self.read_staged_upload, NODES),
             Endpoint("DELETE", _STAGED_PATH, self.release_staged_upload, NODES),
+            create_batch_endpoint(self._node),
         ]
 
     async def stage_piece(self, request: web.Request) -> web.Response:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 import time
@@ -29,6 +30,13 @@ from refbank.server.archive.entry_copies import (
     exclude_published,
 )
 from refbank.server.archive.prepared_compaction import PreparedCompaction
+from refbank.server.archive.store_requests import (
+    MAX_SMALL_UPLOAD_BYTES,
+    BatchedRequest,
+    DiskWrite,
+    StoreBatches,
+)
+from refbank.server.archive.store_requests import StoreRequest as StoreRequest
 from refbank.server.archive.transfers import BlobFetcher
 from refbank.server.archive.unpacked_blobs import UnpackedBlobs
 from refbank.server.cluster import keys
@@ -40,9 +48,8 @@ from refbank.server.concurrency import Signal
 from refbank.server.ledger.held_uploads import list_held_blobs
 from refbank.server.ledger.tail import Entry, Tail, get_contribution_id, select_records
 from refbank.storage.blobs import MissingBlobError
-from refbank.storage.disk_reserve import check_upload_space
 from refbank.storage.packs import Digests, decode_digests
-from refbank.system.files import sync_directory, sync_file
+from refbank.system.files import sync_file
 
 RETAINED_VERSION_COUNT = 3
 _FULL_REPAIR_INTERVAL_SECONDS = 60.0
@@ -55,15 +62,6 @@ _BATCH_BLOB_COUNT = 4096
 logger = logging.getLogger(__name__)
 
 
-class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
-    digests: list[str]
-    source_id: str
-    head_version: int  # the head that the writer's transaction is conditional on; 0 for none
-    entries: list[Entry] = []  # committed to the tail; see entry_copies.py
-    part_type_id: str | None = None
-    is_upload: bool = False  # not yet acknowledged, so a node keeps its disk reserve from it
-
-
 class Archive:
     def __init__(
         self,
@@ -72,12 +70,14 @@ class Archive:
         coordinator: Coordinator,
         downloader: Downloader,
         part_type_id: str | None = None,
+        batches: StoreBatches | None = None,
     ) -> None:
         """Every transaction on this part type's keys must go through `coordinator`."""
         self.name, self.store, self.coordinator = name, store, coordinator
         self.part_type_id = part_type_id or name
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
+        self._batches = batches or StoreBatches(coordinator)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
         self.lost_records: list[LedgerRecord] = []  # likewise; they return without an operator
@@ -114,20 +114,24 @@ class Archive:
 
     # Replication
 
-    async def store_blobs(self, request: StoreRequest) -> None:
-        """Return once the blobs are durable here and this node's copy counts toward a majority."""
+    async def store_blobs(
+        self, request: StoreRequest, content: bytes | None = None, *, is_small: bool = False
+    ) -> None:
+        """Return once the blobs are durable here and this node's copy counts toward a majority.
+
+        `content` is that of the only blob. With `is_small`, the write shares its syncs with others.
+        """
         if (request.part_type_id or self.name) != self.part_type_id:
             raise UnavailableError(f"this node stores part_type_id={self.part_type_id!r}")
-        if request.is_upload and request.source_id != self._peers.member.node_id:
-            await asyncio.to_thread(check_upload_space, self.store.blobs.directory)
         await self.collector.protect_blobs(request.digests, request.head_version)
-        await self.fetcher.fetch_blobs(request.digests, request.source_id)
-        for entry in request.entries:  # The acknowledgement follows, and counts this copy.
-            if isinstance(entry, Contribution):
-                await self.fetcher.read_locally(self.store.blobs.check_blob, entry.blob)
-        # A blob that was already present may come from a writer that has not yet synced.
-        await asyncio.to_thread(sync_directory, self.store.blobs.directory)
-        await asyncio.to_thread(self.copies.write_entries, request.entries)
+        needs_space = request.is_upload and request.source_id != self._peers.member.node_id
+        write = DiskWrite(self.store.blobs, self.copies, request, content, needs_space)
+        write_to_disk = functools.partial(self._batches.write_to_disk, write, is_small=is_small)
+        try:
+            await write_to_disk()
+        except MissingBlobError:
+            await self.fetcher.fetch_blobs(request.digests, request.source_id)
+            await self.fetcher.run_with_blobs(write_to_disk, request.source_id)
         if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
             raise UnavailableError("the node is still catching up")
 
@@ -138,18 +142,21 @@ class Archive:
         *,
         wait_for_all: bool,
         is_upload: bool = False,
+        content: bytes | None = None,
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
 
         Return that majority's DISK_RESETS keys. An acknowledgement or a commit must require the
         revisions that these keys had before this call, because a node that loses its disk
-        meanwhile refetches only what is already in the ledger.
+        meanwhile refetches only what is already in the ledger. `content` is that of a small upload.
         """
         own_id = self._peers.member.node_id
         request = StoreRequest(
             digests=list(digests), source_id=own_id, head_version=head_version, is_upload=is_upload
         )
-        return await self._store_on_majority(request, wait_for_all=wait_for_all)
+        return await self._store_on_majority(
+            request, content, wait_for_all=wait_for_all, is_small=content is not None
+        )
 
     async def replicate_entries(self, entries: Sequence[Entry]) -> None:
         """Return once a majority has copies of `entries`, which must be committed to the tail."""
@@ -163,19 +170,23 @@ class Archive:
             head_version=self.version,
             entries=list(entries),
         )
-        await self._store_on_majority(request, wait_for_all=False)
+        row_count = sum(e.receipt.row_count for e in entries if isinstance(e, Contribution))
+        is_small = 0 < 4 * self.part_type.dimension * row_count <= MAX_SMALL_UPLOAD_BYTES
+        await self._store_on_majority(request, None, wait_for_all=False, is_small=is_small)
 
-    async def _store_on_majority(self, request: StoreRequest, *, wait_for_all: bool) -> list[str]:
+    async def _store_on_majority(
+        self, request: StoreRequest, content: bytes | None, *, wait_for_all: bool, is_small: bool
+    ) -> list[str]:
         own_id, group = self._peers.member.node_id, self.list_group()
         majority_count, reset_keys = compute_majority(len(group)), []
         request = msgspec.structs.replace(request, part_type_id=self.part_type_id)
 
         async def store_on_member(member: Member) -> None:
             if member.node_id == own_id:
-                await self.store_blobs(request)
+                await self.store_blobs(request, is_small=is_small)
             else:
-                path = f"/internal/part-types/{self.name}/blobs"
-                await self._peers.call_peer(member, "POST", path, message=request)
+                item = BatchedRequest(self.name, request, content)
+                await self._batches.send_request(member, item, is_small=is_small)
             reset_keys.append(keys.DISK_RESETS + member.node_id)
 
         await call_until_enough(

@@ -18,6 +18,7 @@ from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.archive.retained_orphans import RetainedOrphans
 from refbank.server.archive.scrubbing import scrub_store
+from refbank.server.archive.store_requests import StoreBatches
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
@@ -38,6 +39,7 @@ class Archives:
     def __init__(self, directory: Path, coordinator: Coordinator, downloader: Downloader) -> None:
         self._directory, self._coordinator, self._downloader = directory, coordinator, downloader
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
+        self._batches = StoreBatches(coordinator)
         self._openings, self._maintenance = SingleFlight(), SingleFlight()
         self._scrubbing_errors: list[str] = []  # of the last pass
         self._verification: asyncio.Task[None] | None = None
@@ -71,7 +73,9 @@ class Archives:
         async def create_archive() -> None:
             store = await asyncio.to_thread(create_store)
             coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
-            archive = Archive(name, store, coordinator, self._downloader, part_type_id)
+            archive = Archive(
+                name, store, coordinator, self._downloader, part_type_id, self._batches
+            )
             archive.collector.is_suspended = self.is_collection_suspended
             self._archives[part_type_id] = archive
 

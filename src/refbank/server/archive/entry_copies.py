@@ -167,10 +167,10 @@ class EntryCopies:
         return read_checked_file(self._get_path(entry)) == _encode_copy(entry)
 
     def _write_copy(self, entry: Entry) -> None:
-        write_checked_file(self._get_path(entry), _encode_copy(entry))
+        write_checked_file(self._get_path(entry), _encode_copy(entry), syncs_directory=False)
 
-    def write_entries(self, entries: Sequence[Entry]) -> None:
-        """Return once a copy of each entry is durable."""
+    def write_entries(self, entries: Sequence[Entry], *, syncs_directory: bool = True) -> None:
+        """Return once a copy of each entry is durable, or lacks only a sync of the directory."""
         if not entries:
             return
         create_directory(self.directory)
@@ -179,7 +179,8 @@ class EntryCopies:
         elif missing:  # Concurrent syncs share the file system's journal commits.
             with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as pool:
                 list(pool.map(self._write_copy, missing))
-        sync_directory(self.directory)  # An equal file may come from a writer that has not synced.
+        if syncs_directory:  # An equal file may come from a writer that has not synced.
+            sync_directory(self.directory)
 
     def write_versions(self, store: PartTypeStore, after_version: int) -> None:
         """Copy the entries of the versions of `store` above `after_version`."""

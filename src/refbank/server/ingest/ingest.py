@@ -9,6 +9,7 @@ import time
 
 import msgspec
 
+from refbank.banks.contributions import encode_contribution
 from refbank.errors import OverloadedError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
@@ -24,6 +25,7 @@ from refbank.protocol.removals import convert_to_stored, resolve_removals, unite
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head, decode_part_type
 from refbank.server.ingest.ledger import Ledger
@@ -65,24 +67,42 @@ def _list_review_keys(upload: Upload) -> list[str]:
     return [
         *held_uploads.list_review_keys(upload.part_type, upload.contribution_id),
         keys.format_reservation_key(upload.part_type, upload.station_id, upload.sequence),
-        # Below feature level 3, the acknowledgement must include what these two tables hold.
-        keys.format_deferred_withdrawals_key(upload.part_type, upload.contribution_id),
-        keys.format_unmatched_key(upload.part_type, upload.contribution_id),
         keys.format_quota_key(upload.part_type, upload.station_id),  # written by each hold
     ]
 
 
-def list_upload_keys(upload: Upload) -> list[str]:
-    """Return the keys of a snapshot from which `upload` can be appended."""
+def _list_checked_keys(snapshot: LedgerSnapshot, upload: Upload) -> list[str]:
+    """Return the keys on which the decision to acknowledge or hold `upload` depends."""
     name, contribution_id = upload.part_type, upload.contribution_id
+    checked_keys = [keys.PART_TYPES + name, *_list_review_keys(upload)]
+    if uses_side_tables(snapshot.records):  # The acknowledgement must include what these hold.
+        checked_keys.append(keys.format_deferred_withdrawals_key(name, contribution_id))
+        checked_keys.append(keys.format_unmatched_key(name, contribution_id))
+    return checked_keys
+
+
+def list_upload_keys(upload: Upload) -> list[str]:
+    """Return the keys of a snapshot from which `upload` can be screened and appended."""
+    name = upload.part_type
     return [
         keys.PART_TYPES + name,
         keys.FIRST_VERSION,
-        keys.format_radius_key(name, contribution_id),
+        keys.format_radius_key(name, upload.contribution_id),
+        keys.format_screening_key(name, upload.station_id),
         *_list_tail_keys(upload),
         *_list_review_keys(upload),
-        *list_removal_keys(name, None if upload.rows.index_originals() else contribution_id),
+        *list_removal_keys(name),
     ]
+
+
+@dataclasses.dataclass(frozen=True)
+class _UploadState:
+    """What the ledger of one instant, and this node's disk, have of an upload."""
+
+    snapshot: LedgerSnapshot
+    known: KnownUploads  # without `oldest_held_id`
+    removals: list[Removal]  # that may select its rows
+    entry_copy: Contribution | None  # of an acknowledgement that the ledger may have lost
 
 
 class Ingest(Ledger):
@@ -93,12 +113,11 @@ class Ingest(Ledger):
         self._backlog, self._screens, self._signer = backlog, screens, signer
         self.held_writer = HeldUploadWriter(archive, archive.coordinator, self._replicate_blob)
 
-    async def _find_known_uploads(
-        self, snapshot: LedgerSnapshot, upload: Upload, removals: list[Removal]
-    ) -> KnownUploads:
-        published = await self._read_locally(
-            self._history.find_duplicate, upload.station_id, upload.sequence, upload.digest
-        )
+    def _find_upload(self, result: TransactionResult, upload: Upload) -> _UploadState:
+        """It blocks, and can raise MissingBlobError."""
+        snapshot = LedgerSnapshot(self._archive.store, self._name, result)
+        removals = snapshot.find_removals(upload.rows.list_targets())
+        published = self._history.find_duplicate(upload.station_id, upload.sequence, upload.digest)
         unpublished = [
             msgspec.json.decode(snapshot.records[key].value, type=Contribution)
             for key in _list_tail_keys(upload)
@@ -109,38 +128,54 @@ class Ingest(Ledger):
             keys.format_reservation_key(self._name, upload.station_id, upload.sequence)
         )
         own_removals = (item for item in removals if item.target == upload.contribution_id)
-        return KnownUploads(
+        known = KnownUploads(
             receipts=[item.receipt for item in published] + [item.receipt for item in unpublished],
             review=entry.review if entry else None,
             reserving_id=reservation.value.decode() if reservation else None,
-            oldest_held_id=await self.held_writer.find_oldest_held_id(
-                snapshot.result, upload.station_id
-            ),
             rejection=next((item for item in own_removals if item.kind == "rejection"), None),
         )
+        entry_copy = self._archive.copies.find_contribution(upload.contribution_id)
+        return _UploadState(snapshot, known, removals, entry_copy)
 
-    async def _replicate_blob(self, snapshot: TransactionResult, blob: str) -> list[str]:
+    def _write_blob(self, upload: Upload, vectors: Vectors) -> tuple[str, bytes | None]:
+        """Return the blob's digest, and its content if it is small. It blocks."""
+        store = self._archive.store
+        check_upload_space(store.directory, vectors.nbytes)
+        chunks = encode_contribution(vectors, upload.digest, upload.origins)
+        if sum(map(len, chunks)) > MAX_SMALL_UPLOAD_BYTES:
+            return store.blobs.write(chunks), None
+        # `replicate_blobs` syncs the directory, before it counts this copy.
+        return store.blobs.write([content := b"".join(chunks)], syncs_directory=False), content
+
+    async def _replicate_blob(
+        self, snapshot: TransactionResult, blob: str, content: bytes | None = None
+    ) -> list[str]:
         trigger_failpoint("ingest-after-local-write")
         head = decode_head(snapshot.records, self._name)
         reset_keys = await self._archive.replicate_blobs(
-            [blob], head.version if head else 0, wait_for_all=False, is_upload=True
+            [blob], head.version if head else 0, wait_for_all=False, is_upload=True, content=content
         )
         trigger_failpoint("ingest-after-replication")
         return reset_keys
 
     async def append_contribution(
-        self, snapshot: LedgerSnapshot, upload: Upload, entry: Contribution
+        self,
+        snapshot: LedgerSnapshot,
+        upload: Upload,
+        entry: Contribution,
+        content: bytes | None = None,
     ) -> bool:
         """Append `entry` and end its review. Return False if `snapshot` is outdated."""
         name, rows = self._name, upload.rows
-        reset_keys = await self._replicate_blob(snapshot.result, entry.blob)
-        removals = await self._read_locally(snapshot.find_removals, rows.list_targets())
+        reset_keys = await self._replicate_blob(snapshot.result, entry.blob, content)
+        targets = rows.list_targets()
         entries: list[Entry] = [entry]
         if uses_side_tables(snapshot.records):  # A merger of release 0.5.0 resolves nothing.
             if entry.original_ids:
                 raise create_upgrade_error(
                     f"resend a part of contribution_id={entry.original_ids[0]}"
                 )
+            removals = await self._read_locally(snapshot.find_removals, targets)
             check_joinable(resolved := resolve_removals(removals, rows))
             entries[:0] = map(convert_to_stored, resolved)
         # The station may have used the sequence of an orphan for other vectors, which keep its key.
@@ -151,29 +186,32 @@ class Ingest(Ledger):
         if not await self.append_to_tail(
             snapshot,
             puts,
-            [*reset_keys, keys.PART_TYPES + name, *_list_review_keys(upload)],
+            [*reset_keys, *_list_checked_keys(snapshot, upload)],
             held_uploads.list_held_keys(held.review) if held else (),
             encode_approval(upload) if upload.is_approved else None,
         ):
             return False
         trigger_failpoint("ingest-after-ledger-commit")
         # In this order, no node keeps a copy of the contribution without those of its removals.
-        in_tail = unite_removals(snapshot.tail.list_removals())
+        in_tail = unite_removals(
+            item
+            for item in snapshot.tail.list_removals()
+            if item.contribution_id is None or item.contribution_id in targets
+        )
         entries[:0] = (convert_to_stored(r) for r in in_tail if resolve_removals([r], rows))
         await self._archive.replicate_entries(entries)
         if held is not None:
             await self.held_writer.delete_held_blob(held)
         return True
 
-    async def _find_original_time(self, snapshot: LedgerSnapshot, upload: Upload) -> float | None:
+    async def _find_original_time(self, state: _UploadState, upload: Upload) -> float | None:
         """Return the time at which a lost acknowledgement has covered the upload's rows."""
         if (signed_time := parse_acknowledgement_time(upload.signature)) is not None:
             return signed_time
-        find_copy = self._archive.copies.find_contribution
-        if (copy := await asyncio.to_thread(find_copy, upload.contribution_id)) is not None:
-            return copy.receipt.acknowledged_at
+        if state.entry_copy is not None:
+            return state.entry_copy.receipt.acknowledged_at
         # No node can compare a resend with its original, so only a disaster makes one credible.
-        is_credible = upload.origins and keys.FIRST_VERSION in snapshot.records
+        is_credible = upload.origins and keys.FIRST_VERSION in state.snapshot.records
         for item in upload.origins.originals if upload.origins and is_credible else ():
             if await self._verify_receipt(upload.station_id, item.digest, item.receipt_signature):
                 claimed_time = item.acknowledged_at and min(item.acknowledged_at, time.time())
@@ -181,10 +219,10 @@ class Ingest(Ledger):
         return None
 
     async def _acknowledge_upload(
-        self, snapshot: LedgerSnapshot, upload: Upload, blob: str
+        self, state: _UploadState, upload: Upload, blob: str, content: bytes | None
     ) -> Receipt | None:
-        """Return None if `snapshot` is outdated."""
-        now, original_time = time.time(), await self._find_original_time(snapshot, upload)
+        """Return None if `state` is outdated."""
+        now, original_time = time.time(), await self._find_original_time(state, upload)
         acknowledged_at = now if original_time is None else original_time
         receipt = Receipt(
             contribution_id=upload.contribution_id,
@@ -206,7 +244,7 @@ class Ingest(Ledger):
             resent_at=None if original_time is None else now,
             original_ids=tuple(upload.rows.index_originals()),
         )
-        if not await self.append_contribution(snapshot, upload, entry):
+        if not await self.append_contribution(state.snapshot, upload, entry, content):
             return None
         logger.info("acknowledged a contribution", extra={"fields": receipt})
         return receipt
@@ -238,18 +276,20 @@ class Ingest(Ledger):
 
     async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
-        archive, blob, screening = self._archive, None, None
+        archive, blob, content, screening = self._archive, None, None, None
         while True:
-            snapshot = await self.read_ledger(list_upload_keys(upload))
-            refuse_after_rollback(snapshot.records, self._name)
-            check_not_retired(decode_part_type(snapshot.records, self._name) or archive.part_type)
-            removals = await self._read_locally(snapshot.find_removals, upload.rows.list_targets())
-            known = await self._find_known_uploads(snapshot, upload, removals)
-            if any(item.kind != "withdrawal" for item in removals):  # Its rows enter no version.
-                known, screening = dataclasses.replace(known, oldest_held_id=None), Screening(None)
+            result = await self._read_records(list_upload_keys(upload))
+            refuse_after_rollback(result.records, self._name)
+            check_not_retired(decode_part_type(result.records, self._name) or archive.part_type)
+            state = await self._read_locally(self._find_upload, result, upload)
+            snapshot, known = state.snapshot, state.known
+            if any(item.kind != "withdrawal" for item in state.removals):
+                screening = Screening(None)  # Its rows enter no version.
+            elif held_id := await self.held_writer.find_oldest_held_id(result, upload.station_id):
+                known = dataclasses.replace(known, oldest_held_id=held_id)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screen = self._screens.get_screen(archive)
-                screening = Screening(await screen.find_hold_reason(upload, vectors))
+                screening = Screening(await screen.find_hold_reason(upload, vectors, snapshot))
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 is_new_sequence = decision.sequence != upload.sequence and not known.reserving_id
@@ -265,8 +305,7 @@ class Ingest(Ledger):
                 assert screening is not None
                 reason = get_hold_reason(known, screening)
                 assert reason is not None
-                checked_keys = [keys.PART_TYPES + self._name, *_list_tail_keys(upload)]
-                checked_keys += _list_review_keys(upload)
+                checked_keys = [*_list_tail_keys(upload), *_list_checked_keys(snapshot, upload)]
                 await self.held_writer.hold_upload(
                     snapshot.result, checked_keys, upload, vectors, reason
                 )
@@ -280,7 +319,6 @@ class Ingest(Ledger):
                     "retry later"
                 )
             if blob is None:
-                await asyncio.to_thread(check_upload_space, archive.store.directory, vectors.nbytes)
                 await self._backlog.admit_upload(
                     archive,
                     upload.station_id,
@@ -289,10 +327,8 @@ class Ingest(Ledger):
                     is_screened=not upload.is_exempt,
                 )
             if blob is None or blob not in archive.store.blobs:
-                blob = await asyncio.to_thread(
-                    archive.store.write_contribution, vectors, upload.origins
-                )
-            if receipt := await self._acknowledge_upload(snapshot, upload, blob):
+                blob, content = await asyncio.to_thread(self._write_blob, upload, vectors)
+            if receipt := await self._acknowledge_upload(state, upload, blob, content):
                 return receipt
 
     async def _verify_receipt(self, station_id: str, digest: str, signature: str | None) -> bool:
@@ -311,7 +347,10 @@ class Ingest(Ledger):
         was_held: bool = False,
     ) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""
-        digest = await asyncio.to_thread(compute_vectors_digest, vectors)
+        if vectors.nbytes <= MAX_SMALL_UPLOAD_BYTES:
+            digest = compute_vectors_digest(vectors)
+        else:
+            digest = await asyncio.to_thread(compute_vectors_digest, vectors)
         is_signed = await self._verify_receipt(query.station_id, digest, query.receipt_signature)
         upload = Upload(
             part_type=self._name,

@@ -21,6 +21,7 @@ from refbank.server.ledger.held_uploads import HeldEntry
 from refbank.server.ledger.ingest_decision import create_rejection_error, create_review_error
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_removal_keys
 from refbank.server.ledger.tail import ENTRY_DECODER
+from refbank.storage.metadata import TransactionResult
 
 _HOLD_WAIT_SECONDS = 15.0
 
@@ -33,11 +34,15 @@ class Ledger:
         self._head_key, self._lock_key = keys.HEADS + archive.name, keys.HOLDS + archive.name
         self._rollback_key = keys.ROLLBACKS + archive.name
 
-    async def read_ledger(self, tail_keys: Sequence[str]) -> LedgerSnapshot:
+    async def _read_records(self, tail_keys: Sequence[str]) -> TransactionResult:
         """Read tail keys from a quorum, and bring the history up to the head of that instant."""
         reads = [self._head_key, self._rollback_key, keys.DISK_RESETS, *tail_keys]
         result = await self._coordinator.transact(reads=reads)
         await self._archive.catch_up(decode_head(result.records, self._name))
+        return result
+
+    async def read_ledger(self, tail_keys: Sequence[str]) -> LedgerSnapshot:
+        result = await self._read_records(tail_keys)
         return await asyncio.to_thread(LedgerSnapshot, self._archive.store, self._name, result)
 
     async def append_to_tail(

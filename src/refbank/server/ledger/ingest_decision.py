@@ -11,6 +11,7 @@ upload of a station is held, its later ones are held too.
 from __future__ import annotations
 
 import enum
+import functools
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -53,7 +54,7 @@ class Upload:
         """Neither screening nor the station's open reviews apply to it."""
         return self.is_approved or self.signature is not None
 
-    @property
+    @functools.cached_property
     def contribution_id(self) -> str:
         return compute_contribution_id(self.part_type, self.station_id, self.digest)
 

@@ -16,8 +16,8 @@ from refbank.protocol.messages import Credential, PartType
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.archive.archive import Archive
-from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.ledger.tail import Tail
 from refbank.server.review.cache_lock import CacheLock
 from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.review.removed_rows import MAX_REMOVAL_COUNT, RemovedContribution, RemovedRows
@@ -84,12 +84,10 @@ class CopyScreen:
         self._cache = (state, removed)
         return removed
 
-    async def _update_removed_rows(self) -> RemovedRows | None:
+    async def _update_removed_rows(self, tail: Tail) -> RemovedRows | None:
         """Read them again after each removal, and whenever the ledger's rows have doubled."""
-        name, history = self._archive.name, self._store.history
-        prefixes = [keys.format_retraction_key(name, ""), keys.format_withdrawal_prefix(name)]
-        pending = await read_tail(self._archive, prefixes)
-        if not history.retracted_version and not pending.list_entries():
+        history, pending = self._store.history, (tail.retractions, tail.withdrawals)
+        if not history.retracted_version and not any(pending):
             return None
         magnitude = history.vector_count.bit_length()
         state = (pending, history.retracted_version, history.discard_count, magnitude)
@@ -110,8 +108,9 @@ class CopyScreen:
                     vector_ids.append((await call).vector_ids)
         return np.concatenate(vector_ids)
 
-    async def find_hold_reason(self, upload: Upload, vectors: Vectors) -> str | None:
-        if (removed := await self._update_removed_rows()) is None:
+    async def find_hold_reason(self, upload: Upload, vectors: Vectors, tail: Tail) -> str | None:
+        """`tail` has all unpublished removals, and the history the head of that instant."""
+        if (removed := await self._update_removed_rows(tail)) is None:
             return None
         copies = await asyncio.to_thread(removed.find_copies, upload, vectors, vectors[:0])
         if copies.reason is None:

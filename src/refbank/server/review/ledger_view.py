@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -31,10 +29,10 @@ def _find_vector_ids(first_ids: VectorIds, sizes: VectorIds, positions: VectorId
     return vector_ids
 
 
-async def read_tail(archive: Archive, prefixes: Sequence[str] = ()) -> Tail:
-    """Resolve the tail, or only its `prefixes`, and bring the history up to that instant's head."""
+async def read_tail(archive: Archive) -> Tail:
+    """Resolve the tail, and bring the history up to that instant's head."""
     name = archive.name
-    reads = [keys.HEADS + name, *(prefixes or list_ledger_keys(name))]
+    reads = [keys.HEADS + name, *list_ledger_keys(name)]
     result = await archive.coordinator.transact(reads=reads)
     await archive.catch_up(decode_head(result.records, name))
     return await archive.fetcher.read_locally(

@@ -132,13 +132,18 @@ class Outliers:
 
     is_outlier: NDArray[np.bool_]
     is_blank: NDArray[np.bool_]  # close to zero, as no accepted row is
-    distance_ratios: NDArray[np.float64]  # distance to the reference / usual distance
+    distance_ratios: NDArray[np.float64]  # to the usual distance; 0 for a row that needs none
     mode_sizes: NDArray[np.int64]  # of groups of outliers that are close to each other
 
 
-def _measure_rows(rows: Vectors, *references: Vectors) -> Measures:
+def _compute_distances(rows: Vectors, *references: Vectors) -> NDArray[np.float64]:
     squares = [_compute_squared_distances(rows, r).min(axis=1, initial=np.inf) for r in references]
-    distances = np.sqrt(np.maximum(np.min(squares, axis=0), 0, dtype=np.float64))
+    distances: NDArray[np.float64] = np.sqrt(np.maximum(np.min(squares, axis=0), 0, dtype=float))
+    return distances
+
+
+def _measure_rows(rows: Vectors, *references: Vectors) -> Measures:
+    distances = _compute_distances(rows, *references)
     return Measures(distances, _compute_norms(rows), _compute_minor_shares(rows))
 
 
@@ -247,7 +252,13 @@ class Reference:
         So against a preliminary reference, an outlier must stand out without whitening too.
         """
         rows, usual = self.whitening.transform_rows(probes), self.usual
-        measures = _measure_rows(rows, self.rows, self.whitening.transform_rows(neighbors))
+        measures = Measures(np.zeros(len(rows)), _compute_norms(rows), _compute_minor_shares(rows))
+        # No other row is an outlier at any distance, so a healthy upload needs almost no search.
+        is_unusual = measures.norm > _NORM_FACTOR * usual.norm
+        is_unusual |= measures.minor_share > _MINOR_SHARE_FACTOR * usual.minor_share
+        if is_unusual.any():
+            references = (self.rows, self.whitening.transform_rows(neighbors))
+            measures.distance[is_unusual] = _compute_distances(rows[is_unusual], *references)
         is_far = _find_far_rows(measures, usual, margin)
         if _summarize_tail(measures, usual, len(rows)).is_like(self.tail):
             is_far &= measures.distance > _TAIL_FACTOR * self.tail.distance

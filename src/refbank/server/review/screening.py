@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
+import time
 from dataclasses import dataclass
 
 import msgspec
@@ -16,6 +17,7 @@ from refbank.banks.contributions import ContributionTable
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.ledger.snapshot import LedgerSnapshot
 from refbank.server.ledger.tail import Tail
 from refbank.server.review.cache_lock import CacheLock
 from refbank.server.review.copy_screen import CopyScreen, ScoreBank
@@ -33,6 +35,9 @@ from refbank.vectors import Vectors
 
 _CACHE_SECONDS = 3600.0  # A reference takes 8 MB, and reads thousands of blobs.
 _MAX_REUSE_GROWTH = 1.01  # of the accepted rows, up to which an ordinary upload needs no new one
+_MAX_BUSY_REUSE_GROWTH = 2.0  # likewise, while the node has used up its time for references
+_FITTING_SHARE, _MAX_SAVED_SECONDS = 0.25, 10.0  # That time accrues at this share of a core.
+_MAX_CACHED_BYTES = 2**30  # of all references
 _NEWEST_COUNT = 8192  # contributions that are read in full; the older ones are sampled
 _OLDER_ROW_COUNT = 4096
 
@@ -50,6 +55,21 @@ def sample_single_rows(table: ContributionTable, count: int) -> ContributionTabl
     return sample
 
 
+class _FittingBudget:
+    """A storm, or many busy part types, would otherwise keep the node fitting references."""
+
+    def __init__(self) -> None:
+        self._full_at = 0.0  # when `_MAX_SAVED_SECONDS` will have accrued again
+
+    @property
+    def is_used_up(self) -> bool:
+        return _FITTING_SHARE * (self._full_at - time.monotonic()) > _MAX_SAVED_SECONDS
+
+    def record_use(self, seconds: float) -> None:
+        if not self.is_used_up:  # A first reference is fitted anyway, and must not cause a debt.
+            self._full_at = max(self._full_at, time.monotonic()) + seconds / _FITTING_SHARE
+
+
 @dataclass(frozen=True)
 class _Snapshot:
     head: tuple[int, str] | None
@@ -62,14 +82,21 @@ class _Snapshot:
 
 
 class Screen:
-    def __init__(self, archive: Archive, score_bank: ScoreBank) -> None:
-        self._copy_screen = CopyScreen(archive, score_bank)
+    def __init__(self, archive: Archive, score_bank: ScoreBank, budget: _FittingBudget) -> None:
+        self._budget, self._copy_screen = budget, CopyScreen(archive, score_bank)
         self._archive, self._name, self._store = archive, archive.name, archive.store
         self._coordinator, self._fetcher = archive.coordinator, archive.fetcher
         self._snapshot: _Snapshot | None = None
         self._snapshot_lock = CacheLock()
+        self._current_at = 0.0  # The snapshot has all that was acknowledged before this time.
+
+    @property
+    def reference_bytes(self) -> int:
+        reference = self._snapshot and self._snapshot.reference
+        return reference.rows.nbytes + reference.whitening.matrix.nbytes if reference else 0
 
     def _create_snapshot(self, tail: Tail) -> _Snapshot:
+        started_at = time.thread_time()
         head, removal_state = self._store.history.get_head(), self._get_removal_state()
         vector_count, view = self._store.history.vector_count, LedgerView(self._archive, tail)
         table, added = view.committed, view.added
@@ -87,17 +114,20 @@ class Screen:
         reference = accepted.fit_reference() if len(accepted.table) or len(live_sample) else None
         if len(older):  # The node's allocator would keep the memory of this work for good.
             release_free_memory()
+        self._budget.record_use(time.thread_time() - started_at)
         return _Snapshot(head, tail, removal_state, vector_count, view, accepted, reference)
 
     def _get_removal_state(self) -> tuple[int, int]:
         return self._store.history.retracted_version, self._store.history.discard_count
 
-    def _is_recent(self, snapshot: _Snapshot) -> bool:
-        """More accepted rows would hardly change its reference, and none has been removed."""
-        return (
-            snapshot.removal_state == self._get_removal_state()
-            and self._store.history.vector_count <= _MAX_REUSE_GROWTH * snapshot.vector_count
-        )
+    def _get_recent_snapshot(self) -> _Snapshot | None:
+        """Return it if more accepted rows would hardly change its reference, and none has left."""
+        if not ((snapshot := self._snapshot) and snapshot.reference):
+            return None
+        growth = _MAX_BUSY_REUSE_GROWTH if self._budget.is_used_up else _MAX_REUSE_GROWTH
+        is_small_change = self._store.history.vector_count <= growth * snapshot.vector_count
+        has_no_removal = snapshot.removal_state == self._get_removal_state()
+        return snapshot if is_small_change and has_no_removal else None
 
     def _sample_station(self, snapshot: _Snapshot, station_id: str) -> Vectors:
         _, indices = self._store.history.find_station_indices(station_id)
@@ -112,23 +142,30 @@ class Screen:
 
     async def _update_snapshot(self, *, with_tail: bool) -> _Snapshot:
         """Return a recent snapshot, or `with_tail` one of the current head and tail."""
+        if not with_tail and (snapshot := self._get_recent_snapshot()):
+            return snapshot
+        called_at = time.monotonic()
         async with self._snapshot_lock.acquire():
-            snapshot, get_head = self._snapshot, self._store.history.get_head
-            if snapshot and snapshot.reference and not with_tail and self._is_recent(snapshot):
+            if not with_tail and (snapshot := self._get_recent_snapshot()):
                 return snapshot
-            tail = await read_tail(self._archive)
+            snapshot, get_head = self._snapshot, self._store.history.get_head
+            if snapshot and self._current_at > called_at:  # Concurrent calls share one update.
+                return snapshot
+            read_at, tail = time.monotonic(), await read_tail(self._archive)
             if snapshot is None or (snapshot.head, snapshot.tail) != (get_head(), tail):
                 snapshot = await self._snapshot_lock.run_update(self._replace_snapshot(tail))
+            self._current_at = read_at
             return snapshot
 
     async def _assess_upload(
-        self, station_id: str, vectors: Vectors, state: ScreeningState
+        self, station_id: str, vectors: Vectors, state: ScreeningState, may_omit_tail: bool
     ) -> tuple[Assessment, _Snapshot] | None:
         """Only an upload that has a cost is compared with the newest and the station's own rows."""
         for is_thorough in (False, True):
-            snapshot, own_rows = await self._update_snapshot(with_tail=is_thorough), vectors[:0]
+            snapshot = await self._update_snapshot(with_tail=is_thorough and not may_omit_tail)
             if snapshot.reference is None:
                 return None
+            own_rows = vectors[:0]
             if is_thorough and station_id in snapshot.view.station_indices:
                 own_rows = await self._fetcher.read_locally(
                     self._sample_station, snapshot, station_id
@@ -140,17 +177,22 @@ class Screen:
                 break
         return assessment, snapshot
 
-    async def find_hold_reason(self, upload: Upload, vectors: Vectors) -> str | None:
-        """Return the reason to hold the upload, or add its cost to the station's ScreeningState."""
+    async def find_hold_reason(
+        self, upload: Upload, vectors: Vectors, ledger: LedgerSnapshot
+    ) -> str | None:
+        """Return the reason to hold the upload, or add its cost to the station's ScreeningState.
+
+        `ledger` has that state, and all unpublished removals.
+        """
         if upload.was_held:
             return (
                 "it was held before a restore or a recovery, or its response was lost, and it "
                 "may have been rejected"
             )
-        if reason := await self._copy_screen.find_hold_reason(upload, vectors):
+        if reason := await self._copy_screen.find_hold_reason(upload, vectors, ledger.tail):
             return reason
         key = keys.format_screening_key(self._name, station_id := upload.station_id)
-        stored, result = await self._coordinator.transact(reads=[key]), None
+        stored, result, may_omit_tail = ledger.result, None, self._budget.is_used_up
         while True:
             record = stored.records.get(key)
             state = (
@@ -158,13 +200,17 @@ class Screen:
                 if record
                 else ScreeningState()
             )
-            if not (result := result or await self._assess_upload(station_id, vectors, state)):
+            result = result or await self._assess_upload(station_id, vectors, state, may_omit_tail)
+            if result is None:
                 return None
             assessment, snapshot = result
             if assessment.cost <= 0 and state.cost == 0:
                 return None
             cost_limit = snapshot.accepted.cost_limit
             outcome = charge_upload(state, assessment, upload.digest, cost_limit)
+            if isinstance(outcome, str) and may_omit_tail:  # A hold needs the current rows.
+                result, may_omit_tail = None, False
+                continue
             if isinstance(outcome, str):
                 return outcome + _describe_sole_station(snapshot, station_id)
             stored = await self._coordinator.transact(
@@ -177,17 +223,21 @@ class Screen:
 
 
 class Screens:
-    """A node's Screens, each of which is dropped `_CACHE_SECONDS` after its creation."""
+    """A node's Screens. Each is dropped `_CACHE_SECONDS` after its creation, or to save memory."""
 
     def __init__(self, score_bank: ScoreBank) -> None:
-        self._score_bank = score_bank
-        self._screens: dict[Archive, Screen] = {}
+        self._score_bank, self._budget = score_bank, _FittingBudget()
+        self._screens: dict[Archive, Screen] = {}  # the least recently used first
 
     def get_screen(self, archive: Archive) -> Screen:
-        if archive not in self._screens:
-            self._screens[archive] = Screen(archive, self._score_bank)
-            asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._screens.pop, archive)
-        return self._screens[archive]
+        if (screen := self._screens.pop(archive, None)) is None:
+            cached_bytes = sum(item.reference_bytes for item in self._screens.values())
+            while cached_bytes > _MAX_CACHED_BYTES:
+                cached_bytes -= self._screens.pop(next(iter(self._screens))).reference_bytes
+            screen = Screen(archive, self._score_bank, self._budget)
+            asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._screens.pop, archive, None)
+        self._screens[archive] = screen
+        return screen
 
 
 def encode_approval(upload: Upload) -> dict[str, bytes]:

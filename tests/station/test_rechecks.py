@@ -54,9 +54,9 @@ def scored_counts(monkeypatch):
     """Lists the patch count of each scoring request. A small backlog is deferred too."""
     counts, find_nearest_rows = [], recheck._find_nearest_rows
 
-    def count_patches(score_patches, patches, *arguments):
+    def count_patches(bank, patches, *arguments):
         counts.append(len(patches))
-        return find_nearest_rows(score_patches, patches, *arguments)
+        return find_nearest_rows(bank, patches, *arguments)
 
     monkeypatch.setattr(recheck, "_find_nearest_rows", count_patches)
     monkeypatch.setattr(working_set, "MIN_PATCH_COUNT", 1)

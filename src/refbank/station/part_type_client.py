@@ -33,6 +33,7 @@ class PartTypeClient:
     scorer: BankScorer[ScoreResult]  # on the replica or the cluster; all else asks the cluster
     timeout_seconds: float  # of each call
     channel: ChannelName = "latest"  # of the station's verdicts
+    ignores_removed_rows: bool = False  # in `score_background_patches`
 
     @property
     def part_type_id(self) -> str | None:
@@ -119,6 +120,7 @@ class PartTypeClient:
         excluded_ids: VectorIds | None = None,
         priority: Priority = "live",
         without_removed_rows: bool = False,
+        with_upper_bounds: bool = False,
     ) -> ScoreResult:
         query = create_message(
             ScoreQuery,
@@ -128,15 +130,29 @@ class PartTypeClient:
             extractor_id=self.extractor_id,
             part_type_id=self.part_type_id,
             without_removed_rows=without_removed_rows,
+            with_upper_bounds=with_upper_bounds,
         )
         rows = reshape_to_rows(patches, name="patches")  # The scorer checks the values, once.
         options = CallOptions(priority, time.monotonic() + self.timeout_seconds)
         return self.scorer.score_patches(rows, query, excluded_ids, options)
 
     def score_background_patches(
-        self, patches: Vectors, version: int | None = None, excluded_ids: VectorIds | None = None
+        self,
+        patches: Vectors,
+        version: int | None = None,
+        excluded_ids: VectorIds | None = None,
+        distance_floor: float | None = None,
     ) -> ScoreResult:
-        """Score in the background: under overload, yield to live parts until the timeout."""
+        """Score in the background: under overload, yield to live parts until the timeout.
+
+        A distance of at most `distance_floor` is that of some row, not always the nearest.
+        """
         return self.score_patches(
-            patches, version=version, excluded_ids=excluded_ids, priority="background"
+            patches,
+            version=version,
+            threshold=distance_floor,
+            excluded_ids=excluded_ids,
+            priority="background",
+            without_removed_rows=self.ignores_removed_rows,
+            with_upper_bounds=distance_floor is not None,
         )

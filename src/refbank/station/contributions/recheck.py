@@ -2,8 +2,7 @@
 
 from __future__ import annotations
 
-import functools
-from collections.abc import Callable
+import dataclasses
 from typing import Any
 
 import numpy as np
@@ -12,7 +11,6 @@ from numpy.typing import NDArray
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import ClusterIdentity, classify_cluster
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.scores import ScoreResult
 from refbank.station.contributions.redundant_patches import (
     NOVEL_DISTANCE,
     compute_fallback_distances,
@@ -93,18 +91,18 @@ def uncover_reapproved_patches(
 
 
 def _find_nearest_rows(
-    score_patches: Callable[..., ScoreResult], patches: Vectors, threshold: float
+    bank: PartTypeClient, patches: Vectors, threshold: float
 ) -> dict[str, NDArray[Any]]:
     """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
-    first = score_patches(patches)
+    first = bank.score_background_patches(patches)
     fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
     is_near = first.distances < _NEAR_DISTANCE * threshold
     if is_near.any():
-        second = score_patches(
-            patches[is_near], version=first.version, excluded_ids=first.vector_ids[is_near]
+        second = bank.score_background_patches(
+            patches[is_near], first.version, first.vector_ids[is_near]
         )
         excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
-        third = score_patches(patches[is_near], version=first.version, excluded_ids=excluded_ids)
+        third = bank.score_background_patches(patches[is_near], first.version, excluded_ids)
         second_ids[is_near] = second.vector_ids
         fallback_distances[is_near] = compute_fallback_distances(
             second.distances, third.distances, threshold
@@ -124,17 +122,11 @@ def _score_group(
     bank: PartTypeClient,
     head: Manifest,
     group: list[tuple[Segment, NDArray[np.intp], Vectors]],
-    has_removed_rows: bool,
 ) -> None:
-    score_patches = functools.partial(
-        bank.score_patches, priority="background", without_removed_rows=has_removed_rows
-    )
     patches = np.concatenate([vectors for _, _, vectors in group])
     starts = range(0, len(patches), REQUEST_PATCH_COUNT)
     results = [
-        _find_nearest_rows(
-            score_patches, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold
-        )
+        _find_nearest_rows(bank, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold)
         for i in starts
     ]
     fields = {name: np.concatenate([result[name] for result in results]) for name in results[0]}
@@ -164,6 +156,7 @@ def score_uncovered(
     `head`. Progress is durable, so an interrupted call is not repeated from the start.
     """
     bank.client.raise_floor(bank.part_type, head.version, head.digest)
+    bank = dataclasses.replace(bank, ignores_removed_rows=has_removed_rows)
     threshold = database.read_properties().filter_threshold
     group: list[tuple[Segment, NDArray[np.intp], Vectors]] = []
     patch_count = 0
@@ -178,7 +171,7 @@ def score_uncovered(
             group.append((segment, row_indices, vectors))
             patch_count += len(vectors)
         if patch_count >= _COMMIT_PATCH_COUNT:
-            _score_group(database, reference_set, bank, head, group, has_removed_rows)
+            _score_group(database, reference_set, bank, head, group)
             group, patch_count = [], 0
     if group:
-        _score_group(database, reference_set, bank, head, group, has_removed_rows)
+        _score_group(database, reference_set, bank, head, group)

@@ -83,6 +83,7 @@ class ClusterScorer:
             own_floor=self._floor.value if channel == "stable" and self._floor.version else None,
             top_count=query.top_count,
             threshold=query.threshold,
+            with_upper_bounds=query.with_upper_bounds,
             excluded_vector_ids=excluded_ids,
             priority=options.priority,
             extractor_id=query.extractor_id,

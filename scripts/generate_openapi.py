@@ -16,6 +16,7 @@ from refbank import errors
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.topology import DEFAULT_PORT, NodeSpec, create_members
 from refbank.protocol import (
+    audit,
     backups,
     channels,
     decision_replies,
@@ -223,6 +224,7 @@ OPERATIONS = {
     "keep_near_copies": Operation(
         "Record that a contribution's listed near copies are normal, and return them.",
         list[reviews.NearCopy],
+        query=audit.ReasonQuery,
     ),
     "rank_novel_contributions": Operation(
         "List the recent contributions that were farthest from the bank, from a quorum.",
@@ -286,6 +288,27 @@ OPERATIONS = {
     "dismiss_defect": Operation(
         "Let the gate ignore a registered defect; return its ID.", str, evaluation.DismissalRequest
     ),
+    "list_audit_entries": Operation(
+        f"List up to {PAGE_SIZE} decisions on a part type, oldest first.",
+        list[audit.AuditEntry],
+        query=audit.AuditQuery,
+    ),
+    "list_cluster_audit_entries": Operation(
+        "Like list_audit_entries, for credentials, changed settings and deleted part types.",
+        list[audit.AuditEntry],
+        query=audit.AuditQuery,
+    ),
+    "add_station_entries": Operation(
+        f"Record up to {audit.MAX_STATION_ENTRY_COUNT} decisions of a station; return their count.",
+        int,
+        list[audit.StationEntry],
+    ),
+    "list_cluster_records": Operation(
+        "List the audit records outside the ledgers, for a backup.", list[records.LedgerRecord]
+    ),
+    "add_cluster_records": Operation(
+        "Add a backup's audit records; return their count.", int, list[records.LedgerRecord]
+    ),
     "list_records": Operation(
         "List the confirmed records that a version does not list, for a backup.",
         records.RecordList,
@@ -300,7 +323,9 @@ OPERATIONS = {
     "get_pending_removals": Operation(
         "List the retractions and withdrawals that await a version.", ledger.PendingRemovals
     ),
-    "approve_contribution": Operation("Acknowledge a held upload.", ledger.Receipt),
+    "approve_contribution": Operation(
+        "Acknowledge a held upload.", ledger.Receipt, query=audit.ReasonQuery
+    ),
     "reject_contribution": Operation(
         "Delete a held upload for good.", decision_replies.RejectionReply, reviews.RejectionRequest
     ),
@@ -462,13 +487,15 @@ OPERATIONS = {
         "Change the capacity, and publish a version with it. The bank must fit on the disks.",
         messages.PartType,
         messages.CapacityRequest,
-        part_types.ChangeQuery,
+        part_types.AuditedChangeQuery,
     ),
     "retire_part_type": Operation(
-        "Stop uploads and scoring; keep all data.", messages.PartType, query=part_types.ChangeQuery
+        "Stop uploads and scoring; keep all data.",
+        messages.PartType,
+        query=part_types.AuditedChangeQuery,
     ),
     "reactivate_part_type": Operation(
-        "Undo a retirement.", messages.PartType, query=part_types.ChangeQuery
+        "Undo a retirement.", messages.PartType, query=part_types.AuditedChangeQuery
     ),
     "get_part_type_revision": Operation(
         "Return the revision that a change of this name can require.", int
@@ -495,7 +522,9 @@ OPERATIONS = {
         messages.CredentialRequest,
         administration.CredentialQuery,
     ),
-    "revoke_credential": Operation("Revoke a credential.", decision_replies.RevocationReply),
+    "revoke_credential": Operation(
+        "Revoke a credential.", decision_replies.RevocationReply, query=audit.ReasonQuery
+    ),
     "get_members_revision": Operation("Return the revision that a member change can require.", int),
     "add_member": Operation(
         "Add a node.", list[messages.Member], messages.Member, query=administration.MemberQuery
@@ -558,6 +587,7 @@ PARAMETER_DESCRIPTIONS = {
     "version": "Exactly this version.",
     "channel": "latest is every version, and stable only the promoted ones.",
     "station_ids": "Separated by commas.",
+    "reason": "For the audit log.",
     "min_version": "The client's floor: the highest version that it has seen.",
     "excluded_count": "The patch count, if the body ends with one int64 vector ID for each patch: "
     "a row that the patch ignores.",
@@ -642,9 +672,8 @@ class DocumentBuilder:
         operation = OPERATIONS[name]
         success = {"description": "Success.", "content": self.create_content(operation.response)}
         parameters = self.create_parameters(endpoint.path, operation.query)
-        if name == "evaluate_version":
-            descriptions = {"threshold": "Replaces the one that false_reject_rate gives."}
-            builder = DocumentBuilder(descriptions)
+        if operation.query in (evaluation.EvaluationQuery, audit.AuditQuery):
+            builder = DocumentBuilder({"threshold": "Replaces the one of false_reject_rate."})
             parameters = builder.create_parameters(endpoint.path, operation.query)
         if name == "submit_contribution":
             parameters += self.create_parameters("", uploads.UploadQuery)

@@ -216,7 +216,7 @@ def test_a_decision_that_no_backup_has_is_reported(
 
 
 def test_a_reply_arrives_within_its_timeout_while_the_follower_is_silent(monkeypatch):
-    async def send_request(connection, method, path, timeout_seconds, headers):
+    async def send_request(connection, method, path, timeout_seconds, headers, query):
         request = SimpleNamespace(headers=headers, match_info={"credential_id": "c"})
         response = create_json_response(Credential(credential_id="c", role="reader", subject="a"))
         return (await add_backup_state(node, request, response)).body

@@ -27,6 +27,7 @@ STATION_CHANGES = {
         "removal-checks",
         "withdrawals",
         "contributions/{contribution_id}/retraction",
+        "stations/{station_id}/audit-entries",
         "stations/{station_id}/cancellations",
         "stations/{station_id}/defect-threshold",
         "stations/{station_id}/defects/{defect_id}",

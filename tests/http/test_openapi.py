@@ -130,6 +130,10 @@ def test_every_operation_answers_as_described(
     call("dismiss_defect", {"reason": "test"}, **defect, station_id="s1")
     assert call("list_registered_defects", **door)[0]["dismissal_reason"] == "test"
     call("unregister_defect", **defect, station_id="s1")
+    entry = {"entry_id": "0" * 32, "created_at": 1, "action": "override", "description": "crack"}
+    call("add_station_entries", [entry], **door, station_id="s1")
+    assert len(call("list_audit_entries", **door, action="override")) == 1
+    call("add_cluster_records", call("list_cluster_records"))
     call("keep_near_copies", **contribution)
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)

@@ -59,6 +59,7 @@ from refbank.protocol.identity import (
 from refbank.protocol.ledger import Removal
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, PartType, Tombstone
+from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.packs import PackIndex, decode_digests, encode_digests
@@ -139,6 +140,12 @@ def _count_lost_records(client: Client, entry: BackupEntry) -> int:
             listed = client.list_records(entry.part_type.name, after_version=version).records
             lost_ids.difference_update(record.record_id for record in listed)
     return len(lost_ids)
+
+
+def _list_cluster_records(client: Client) -> list[LedgerRecord]:
+    with contextlib.suppress(NotFoundError):  # A node of release 0.5.0 has no such endpoint.
+        return client.list_cluster_records()
+    return []
 
 
 def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
@@ -365,6 +372,9 @@ class BackupPass:
             cluster=identity,
             receipt_keys=tuple(client.list_receipt_keys()),
             tombstones=tombstones,
+            records=tuple(
+                unite_records([*(stored.records if stored else ()), *_list_cluster_records(client)])
+            ),
             deleted_entries=tuple(e for e in deleted if e.part_type.part_type_id not in pruned_ids),
         )
         # A head that was read after a deletion may be that of the name's next part type.

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
+from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, ReasonOption, open_client
 from refbank.cli.output import print_backup_state, print_json, print_records
 from refbank.deployment.cluster_directory import write_config_file
 from refbank.errors import ConflictError, InvalidInputError
@@ -60,6 +60,7 @@ def create_credential(
         Path | None,
         typer.Option("--output-directory", "-o", help="For the files.", show_default="./SUBJECT"),
     ] = None,
+    reason: ReasonOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -84,7 +85,12 @@ def create_credential(
             raise InvalidInputError(f"no node has site={site!r}; the sites are {sites}")
         create_directory(directory.absolute())
         issued = client.create_credential(
-            role, subject, part_types=part_types or None, may_replicate=may_replicate, site=site
+            role,
+            subject,
+            part_types=part_types or None,
+            may_replicate=may_replicate,
+            site=site,
+            reason=reason,
         )
     if certificate is not None:
         write_file_atomically(certificate_path, certificate)
@@ -119,12 +125,13 @@ def list_credentials(config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption 
 @application.command("revoke")
 def revoke_credential(
     credential_id: Annotated[str, typer.Argument(help="ID from `create` or `list`.")],
+    reason: ReasonOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Revoke a credential for good."""
     with open_client(config) as client:
-        credential = client.revoke_credential(credential_id)
+        credential = client.revoke_credential(credential_id, reason=reason)
     print_backup_state([credential.is_backed_up])
     if credential.subject == UNLISTED_SUBJECT:
         typer.echo(f"Note: credential_id={credential_id!r} was not listed; check the ID.", err=True)

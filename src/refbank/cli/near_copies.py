@@ -14,6 +14,7 @@ from refbank.cli.options import (
     ConfigOption,
     JsonOption,
     PartTypeArgument,
+    ReasonOption,
     open_client,
 )
 from refbank.cli.output import print_json, print_records
@@ -61,12 +62,13 @@ def list_near_copies(
 def keep_near_copies(
     part_type: PartTypeArgument,
     contribution_id: Annotated[str, typer.Argument(help="ID from `refbank review copies`.")],
+    reason: ReasonOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Record that a contribution's near copies are normal. They stay, and are no longer listed."""
     with open_client(config) as client:
-        copies = client.keep_near_copies(part_type, contribution_id)
+        copies = client.keep_near_copies(part_type, contribution_id, reason=reason)
     _print_copies([(part_type, copy) for copy in copies], as_json)
 
 

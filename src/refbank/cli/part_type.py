@@ -16,6 +16,7 @@ from refbank.cli.options import (
     ExtractorOption,
     JsonOption,
     PartTypeArgument,
+    ReasonOption,
     open_client,
 )
 from refbank.cli.output import (
@@ -138,6 +139,7 @@ def list_part_types(
 def resize_part_type(
     name: PartTypeArgument,
     capacity: Annotated[int, typer.Option(help="Maximum rows in the bank.")],
+    reason: ReasonOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -146,7 +148,7 @@ def resize_part_type(
     A smaller bank gives larger distances, so stations may then need a recalibration.
     """
     with open_client(config) as client:
-        head = client.resize_part_type(name, capacity)
+        head = client.resize_part_type(name, capacity, reason=reason)
     if as_json:
         print_json(head)
     elif head is None:
@@ -165,20 +167,26 @@ def resize_part_type(
 
 @application.command("retire")
 def retire_part_type(
-    name: PartTypeArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+    name: PartTypeArgument,
+    reason: ReasonOption = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
 ) -> None:
     """Stop uploads and scoring, and free the nodes' memory. All data stays."""
     with open_client(config) as client:
-        _print_part_type(client.retire_part_type(name), as_json)
+        _print_part_type(client.retire_part_type(name, reason=reason), as_json)
 
 
 @application.command("reactivate")
 def reactivate_part_type(
-    name: PartTypeArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+    name: PartTypeArgument,
+    reason: ReasonOption = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
 ) -> None:
     """Undo `retire`."""
     with open_client(config) as client:
-        _print_part_type(client.reactivate_part_type(name), as_json)
+        _print_part_type(client.reactivate_part_type(name, reason=reason), as_json)
 
 
 @application.command("forget-station")
@@ -211,6 +219,7 @@ def _preview_deletion(client: Client, part_type: PartType) -> None:
 @application.command("delete")
 def delete_part_type(
     name: PartTypeArgument,
+    reason: ReasonOption = None,
     yes: YesOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -221,7 +230,9 @@ def delete_part_type(
         if not yes:
             _preview_deletion(client, part_type)
             confirm_action(f"delete part type {name} with all of its data")
-        tombstone = client.delete_part_type(name, part_type_id=part_type.part_type_id)
+        tombstone = client.delete_part_type(
+            name, part_type_id=part_type.part_type_id, reason=reason
+        )
     print_backup_state([tombstone.is_backed_up])
     if as_json:
         print_json(tombstone)

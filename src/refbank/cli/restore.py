@@ -126,6 +126,11 @@ async def _repeat_records(
                 await _restore_part_type_records(restore, directory, entry, records)
 
 
+async def _restore_cluster_records(config: ClientConfig, index: BackupIndex) -> None:
+    async with open_restore_client(config) as restore:
+        await restore.add_records(None, index.records)
+
+
 async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
     async with open_restore_client(config) as restore:
         for public_key in index.receipt_keys:
@@ -163,7 +168,9 @@ async def _restore_entries(
                 client.configure_part_type, part_type.name, part_type.settings, is_restored=True
             )
             if part_type.is_retired:
-                await asyncio.to_thread(client.retire_part_type, part_type.name)
+                await asyncio.to_thread(
+                    client.retire_part_type, part_type.name, reason="it was retired in the backup"
+                )
             # Before the head, so that the gate judges no version without them.
             await _restore_part_type_records(restore, directory, entry, entry.records)
             if entry.digest is not None:
@@ -207,6 +214,7 @@ def _restore_decisions(client: Client, directory: Path, config: Path, index: Bac
                 command = f"refbank part-type create {entry.part_type.name} --part-type-id {key}"
                 remaining_steps.append(f"run `{command}` with its parameters, and repeat this")
     _add_removals(client, entries)
+    run_coroutine(_restore_cluster_records(read_config_file(config, ClientConfig), index))
     run_coroutine(_repeat_records(read_config_file(config, ClientConfig), directory, entries))
     if remaining_steps:
         raise ConflictError(f"the other decisions are restored; {'; '.join(remaining_steps)}")
@@ -388,6 +396,7 @@ def run_restore_command(
             revoked = [credential for credential in credentials if credential.revoked]
             run_coroutine(_restore_records(settings, revoked, index.tombstones))
         _add_removals(client, index.entries)  # No station resends before the next step.
+        run_coroutine(_restore_cluster_records(settings, index))
         run_coroutine(_record_ancestors(settings, index))
         entries = tuple(_wait_until_republished(client, entry) for entry in index.entries)
     print_index(msgspec.structs.replace(index, entries=entries), as_json)

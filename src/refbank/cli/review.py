@@ -12,7 +12,7 @@ from typing import Annotated, TypeVar
 import typer
 
 from refbank.cli.near_copies import keep_near_copies, list_near_copies, warn_of_near_copies
-from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
+from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, ReasonOption, open_client
 from refbank.cli.output import (
     create_progress,
     format_time,
@@ -212,6 +212,7 @@ def approve_contributions(
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="Limit for each approval, which waits for a full backlog.")
     ] = PUBLICATION_TIMEOUT_SECONDS,
+    reason: ReasonOption = None,
     _yes: Annotated[bool, typer.Option("--yes", help="An approval never asks.")] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -225,7 +226,9 @@ def approve_contributions(
         else:
             held = _list_held(client, part_type, selection)
             uploads = [(item.part_type, item.contribution_id) for item in held]
-        approve = functools.partial(client.approve_contribution, timeout_seconds=timeout_seconds)
+        approve = functools.partial(
+            client.approve_contribution, reason=reason, timeout_seconds=timeout_seconds
+        )
         if len(_decide_uploads(uploads, approve, "Approved", as_json)) < len(uploads):
             raise typer.Exit(1)
 

@@ -11,6 +11,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from refbank.client.calls.administration import AdministrationCalls
+from refbank.client.calls.audit import AuditCalls
 from refbank.client.calls.evaluation import EvaluationCalls
 from refbank.client.calls.orphans import OrphanCalls
 from refbank.client.calls.part_types import PartTypeCalls
@@ -31,6 +32,7 @@ from refbank.storage.blobs import BlobStore
 
 class AsyncClient(
     EvaluationCalls,
+    AuditCalls,
     RecordCalls,
     ReviewCalls,
     StationCalls,

@@ -146,6 +146,10 @@ class Client:
     ) -> float | None:
         return self._async_client.get_confirmation_time(part_type, version, channel)
 
+    @property
+    def credential_id(self) -> str:
+        return read_claims(self._token).credential_id
+
     def check_station_right(self, station_id: str) -> None:
         """Raise AuthenticationError unless the token says that it may report as `station_id`."""
         claims = read_claims(self._token)
@@ -227,6 +231,9 @@ class Client:
     renew_defect_threshold = _make_blocking(AsyncClient.renew_defect_threshold)
     register_defect = _make_blocking(AsyncClient.register_defect)
     unregister_defect = _make_blocking(AsyncClient.unregister_defect)
+    list_audit_entries = _make_blocking(AsyncClient.list_audit_entries)
+    add_station_entries = _make_blocking(AsyncClient.add_station_entries)
+    list_cluster_records = _make_blocking(AsyncClient.list_cluster_records)
     list_records = _make_blocking(AsyncClient.list_records)
     add_removals = _make_blocking(AsyncClient.add_removals)
     find_approval = _make_blocking(AsyncClient.find_approval)

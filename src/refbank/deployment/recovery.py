@@ -391,7 +391,7 @@ class _Recovery:
             *self._catalog.heads,
             *(name for name, e in tails.entries.items() if _list_ids(e, Contribution)),
         }
-        kept_prefixes = (keys.REVIEWS, keys.UNMATCHED_RETRACTIONS, keys.BACKUP)
+        kept_prefixes = (keys.REVIEWS, keys.UNMATCHED_RETRACTIONS, keys.BACKUP, keys.AUDIT_RECORDS)
         values = {
             **tails.encode_values(),  # one transaction each, since a tail is ordered by revision
             **{keys.PENDING + name: b"1" for name in pending_names},

@@ -27,6 +27,7 @@ from refbank.storage.metadata import Record, TransactionResult
 _SNAPSHOT_TIMEOUT_SECONDS = 180.0
 # Below feature level 3, the side tables must keep their records, and a quota key enables them.
 _UNION_KEYS = (
+    keys.AUDIT_RECORDS,
     keys.BACKUP,
     keys.CREDENTIALS,
     keys.UNMATCHED_RETRACTIONS,

@@ -35,7 +35,7 @@ class BackupChanges(msgspec.Struct, frozen=True, kw_only=True):
     """What a follower has to copy."""
 
     position: StorePosition
-    catalog_revision: int  # changes with each version, and each change to a part type
+    catalog_revision: int  # changes with each version, part type and audit record
     subjects: tuple[str, ...]  # of the decisions that the follower lacks
 
 

@@ -20,11 +20,12 @@ MAX_DEFECT_CLASS_LENGTH = 64
 MAX_STATION_DEFECT_COUNT = 200
 MAX_PART_TYPE_DEFECT_COUNT = 20_000
 MAX_DEFECT_PATCH_COUNT = 64
+MAX_DISTANCE = 1e30
 DEFAULT_FALSE_REJECT_RATE = 0.01
 
 PartId = Annotated[str, Meta(min_length=1, max_length=MAX_PART_ID_LENGTH)]
 DefectClass = Annotated[str, Meta(min_length=1, max_length=MAX_DEFECT_CLASS_LENGTH)]
-Distance = Annotated[float, Meta(ge=0, le=1e30)]
+Distance = Annotated[float, Meta(ge=0, le=MAX_DISTANCE)]
 
 
 def check_printable(**values: str | None) -> None:

@@ -14,6 +14,7 @@ from refbank.protocol.limits import MAX_SEQUENCE
 
 MAX_ORIGINS_BYTES = 16 * 2**20
 MAX_PART_ID_LENGTH = 256
+MAX_OPERATOR_LENGTH = 128
 MAX_ORIGINAL_COUNT = 16
 
 Index = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
@@ -27,6 +28,7 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     part_id: Annotated[str, Meta(max_length=MAX_PART_ID_LENGTH)] | None = None
     # Of its first patches, instead of `approved_at` for a batch from release 0.3.0 or earlier.
     batch_digest: Annotated[str, Meta(pattern="^[0-9a-f]{1,64}$")] | None = None
+    operator: Annotated[str, Meta(max_length=MAX_OPERATOR_LENGTH)] | None = None  # who approved it
 
     @property
     def identity(self) -> str | None:
@@ -60,6 +62,7 @@ class RowOrigin(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     part_id: str | None
     patch_index: int | None
     batch_digest: str | None = None
+    operator: str | None = None
 
 
 class Original(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

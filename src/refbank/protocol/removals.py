@@ -155,6 +155,13 @@ def validate_removal(removal: Removal) -> Removal:
     return removal
 
 
+def describe_target(removal: Removal) -> str:
+    if removal.contribution_id is None and removal.approval is not None:
+        return f"batch_id={removal.approval.batch_id} of station_id={removal.station_id}"
+    rows = f"{len(removal.row_indices)} rows of " if removal.row_indices else ""
+    return f"{rows}contribution_id={removal.contribution_id}"
+
+
 def list_chunk_removals(chunk: LedgerChunk) -> list[Removal]:
     return unite_removals([*chunk.retractions, *chunk.withdrawals, *chunk.removals])
 

@@ -67,6 +67,8 @@ from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.quality.audit_log import AuditLog
+from refbank.server.quality.cluster_records import ClusterRecords
 from refbank.server.quality.evaluation_set import EvaluationSets
 from refbank.server.quality.gate import PromotionGate
 from refbank.server.quality.records import PartTypeRecords
@@ -221,6 +223,8 @@ class Node:
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
         self.records = PartTypeRecords(self.feature_level, self._rerun_gate)
+        self.cluster_records = ClusterRecords(self.coordinator, config.data_directory)
+        self.audit_log = AuditLog(self.records, self.cluster_records)
         self.evaluation_sets = EvaluationSets(self.records, self.scoring)
         self.registrations = Registrations(
             self.records, self.coordinator, self.keyring.first_administrator
@@ -384,6 +388,7 @@ class Node:
             ]
         if self.config.member.is_voter:
             loops.append(run_periodically(self._witness_wait.advance_wait, WAIT_STEP_SECONDS))
+            loops.append(run_periodically(self.cluster_records.reconcile_copies, 1.0))
         else:
             witness = HeadWitness(self.catalog, peers)
             loops.append(run_periodically(witness.present_heads, 1.0, changed))

@@ -34,6 +34,7 @@ from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.deletion_record import read_deletion
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
+from refbank.station.inspection.defect_registration import DefectRegistrar
 from refbank.station.inspection.floor_deposits import FloorDeposits
 from refbank.station.inspection.inspector import Inspector
 from refbank.station.inspection.known_defects import KnownDefects
@@ -152,6 +153,9 @@ class Components:
             )
             self.known_defects = KnownDefects(directory, self.reports.request_report)
             stack.callback(self.known_defects.close)
+            self.registrar = DefectRegistrar(
+                directory, station_id, self.known_defects, self.calibrator
+            )
             self.sync_monitor = SyncMonitor(directory, self.reports.request_report)
             self.state_reader = StateReader(
                 station_id=station_id,

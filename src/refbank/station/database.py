@@ -23,7 +23,7 @@ from refbank.station.running_calls import check_not_reentrant
 from refbank.station.sqlite_reads import confirm_corruption, read_database
 from refbank.vectors import Vectors, compute_vectors_digest
 
-STATION_FORMAT_VERSION = 5
+STATION_FORMAT_VERSION = 6
 DATABASE_FILE_NAME = "station.sqlite"
 _BUSY_TIMEOUT_SECONDS = 60.0
 
@@ -104,8 +104,21 @@ UPDATE properties SET encoded = (
 PRAGMA user_version = 5;
 COMMIT;
 """
+_SIXTH_SCHEMA = """
+BEGIN;
+ALTER TABLE approvals ADD COLUMN operator TEXT;
+PRAGMA user_version = 6;
+COMMIT;
+"""
 # By the format version that each starts from.
-_MIGRATIONS = (_FIRST_SCHEMA, _SECOND_SCHEMA, _THIRD_SCHEMA, _FOURTH_SCHEMA, _FIFTH_SCHEMA)
+_MIGRATIONS = (
+    _FIRST_SCHEMA,
+    _SECOND_SCHEMA,
+    _THIRD_SCHEMA,
+    _FOURTH_SCHEMA,
+    _FIFTH_SCHEMA,
+    _SIXTH_SCHEMA,
+)
 
 T = TypeVar("T")
 

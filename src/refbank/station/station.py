@@ -22,6 +22,7 @@ from refbank.errors import (
     OverloadedError,
     RefbankError,
 )
+from refbank.protocol.audit import StationAttribution
 from refbank.protocol.channels import ChannelName
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.decision_replies import WithdrawnContributionIds
@@ -218,14 +219,19 @@ class Station:
 
     @_defer_close
     def add_approved_patches(
-        self, patches: ArrayLike, *, part_id: str | None = None, deduplicate: bool = False
+        self,
+        patches: ArrayLike,
+        *,
+        part_id: str | None = None,
+        operator: str | None = None,
+        deduplicate: bool = False,
     ) -> int:
         """Store one approval batch durably, and return its batch ID. Needs no cluster.
 
         A batch with a part that is unlike the calibration parts, or one that is approved during a
         shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared. Its rows in the
-        bank trace to `part_id`. With `deduplicate`, a repeated call returns the first one's batch
-        ID, unless that batch has been evicted, withdrawn or quarantined.
+        bank trace to `part_id` and `operator`. With `deduplicate`, a repeated call returns the
+        first one's batch ID, unless that batch has been evicted, withdrawn or quarantined.
         """
         components = self._components
         self._check_writable()
@@ -238,6 +244,7 @@ class Station:
                 model,
                 components.monitor.has_shift,
                 deduplicate,
+                create_message(StationAttribution, operator=operator).operator,
             )
         except OverloadedError as error:
             components.sync_monitor.record_approval(error)
@@ -287,7 +294,7 @@ class Station:
     def sync_contributions(
         self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     ) -> list[Receipt]:
-        """Recheck, summarize and send. Return the receipts that are new to this station.
+        """Register the known defects, then summarize and send. Return the receipts that are new.
 
         If the cluster is unavailable for `timeout_seconds`, the summary stays in the outbox for
         the next sync, and `get_state().last_sync_error` gives the cause. An upload that is held
@@ -304,7 +311,10 @@ class Station:
             synchronizer = components.synchronizer
             try:
                 receipts = components.database.run_interruptible(
-                    synchronizer.sync_contributions, bank, components.paths.get_local_manifest
+                    synchronizer.sync_contributions,
+                    bank,
+                    components.paths.get_local_manifest,
+                    components.registrar.sync_defects,
                 )
             except Exception as error:
                 components.sync_monitor.record_sync(error, None)
@@ -315,7 +325,8 @@ class Station:
                 properties.spent_vector_count,
                 components.budgets.compute_upload_vectors_per_hour(),
             )
-            components.sync_monitor.record_sync(synchronizer.last_error, budget_notice)
+            failure = synchronizer.last_error or components.registrar.refusal
+            components.sync_monitor.record_sync(failure, budget_notice)
             if synchronizer.last_error is None:
                 # An idle line should not restart with a threshold from many versions ago.
                 components.request_recalibration(properties.checked_version)
@@ -332,6 +343,7 @@ class Station:
         *,
         exclude_outliers: bool = True,
         allow_young_bank: bool = False,
+        operator: str | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> Calibration:
         """Set the threshold from normal parts that were never approved into the bank.
@@ -343,7 +355,9 @@ class Station:
         `outlier_indices`. Pass `exclude_outliers=False` once a person has found them normal.
         A bank that still lacks patches of many of the parts raises InvalidInputError, since the
         threshold would pass defects. Approve more parts, or pass `allow_young_bank=True`.
+        With `operator`, the next sync adds the calibration to the cluster's audit log.
         """
+        attribution = create_message(StationAttribution, operator=operator)
         options = create_message(
             CalibrationOptions,
             false_reject_rate=false_reject_rate,
@@ -352,9 +366,13 @@ class Station:
             timeout_seconds=validate_timeout(timeout_seconds),
         )
         dimension = self._prepare_calibration(options.timeout_seconds)
-        return self._components.calibrator.calibrate_threshold(
+        calibration = self._components.calibrator.calibrate_threshold(
             normal_parts, dimension, self._components.options.min_patch_count, options
         )
+        if operator is not None:
+            description = f"threshold={calibration.threshold:.6g} on version={calibration.version}"
+            self._components.registrar.decisions.add_entry("calibration", description, attribution)
+        return calibration
 
     def _prepare_calibration(self, timeout_seconds: float) -> int:
         """Return the dimension."""
@@ -460,7 +478,11 @@ class Station:
         defect_id: str,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        """Register a defective part that fails now. While it would pass, no part passes."""
+        """Keep a defective part that fails now. While it would pass, no part passes.
+
+        The next sync registers it with the cluster, so that no version on which it would pass
+        becomes `stable`.
+        """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         self._check_open()
         defect_id = validate_name(defect_id, "defect_id")
@@ -471,15 +493,30 @@ class Station:
         components.known_defects.add_defect(defect_id, rows, verdict)
 
     @_track_call
-    def override_known_defect(self, defect_id: str) -> None:
-        """Let parts pass although this defect would. The override ends once it fails again."""
+    def override_known_defect(
+        self, defect_id: str, *, operator: str | None = None, reason: str | None = None
+    ) -> None:
+        """Let parts pass although this defect would. The override ends once it fails again.
+
+        The next sync ends its registration, and adds the override to the cluster's audit log.
+        """
         self._check_open()
-        self._components.known_defects.override_defect(defect_id)
+        attribution = create_message(StationAttribution, operator=operator, reason=reason)
+        self._components.known_defects.override_defect(defect_id, self._components.bank)
+        self._components.registrar.decisions.add_entry(
+            "override", f"defect_id={defect_id}", attribution
+        )
 
     @_track_call
-    def remove_known_defect(self, defect_id: str) -> None:
+    def remove_known_defect(
+        self, defect_id: str, *, operator: str | None = None, reason: str | None = None
+    ) -> None:
+        """The next sync ends its registration, and adds the removal to the cluster's audit log."""
         self._check_open()
+        attribution = create_message(StationAttribution, operator=operator, reason=reason)
         self._components.known_defects.remove_defect(defect_id)
+        decisions = self._components.registrar.decisions
+        decisions.add_entry("defect_removal", f"defect_id={defect_id}", attribution)
 
     @_defer_close
     def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:

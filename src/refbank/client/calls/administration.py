@@ -5,7 +5,7 @@ from __future__ import annotations
 from collections.abc import Collection
 
 from refbank.client.calls.backups import BackupCalls
-from refbank.client.calls.base import create_message
+from refbank.client.calls.base import create_message, encode_reason
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.decision_replies import RevocationReply
 from refbank.protocol.limits import (
@@ -35,6 +35,7 @@ class AdministrationCalls(BackupCalls):
         part_types: Collection[str] | None = None,
         may_replicate: bool = False,
         site: str | None = None,
+        reason: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> IssuedCredential:
         """Issue a token. For the role "station", `subject` is the only ID it contributes as.
@@ -56,17 +57,19 @@ class AdministrationCalls(BackupCalls):
             IssuedCredential,
             timeout_seconds,
             message=message,
-            query={"site": site},
+            query={"site": site, **encode_reason(reason)},
         )
 
     async def list_credentials(self, *, timeout_seconds: float = TIMEOUT) -> list[Credential]:
         return await self._request("GET", "/v1/credentials", list[Credential], timeout_seconds)
 
     async def revoke_credential(
-        self, credential_id: str, *, timeout_seconds: float = TIMEOUT
+        self, credential_id: str, *, reason: str | None = None, timeout_seconds: float = TIMEOUT
     ) -> RevocationReply:
         path = f"/v1/credentials/{validate_name(credential_id, 'credential_id')}"
-        return await self._request("DELETE", path, RevocationReply, timeout_seconds)
+        return await self._request(
+            "DELETE", path, RevocationReply, timeout_seconds, query=encode_reason(reason)
+        )
 
     async def add_member(self, member: Member, *, timeout_seconds: float = TIMEOUT) -> None:
         path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"

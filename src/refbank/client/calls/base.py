@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from refbank.errors import AuthenticationError, ConflictError, InvalidInputError
+from refbank.protocol.audit import ReasonQuery
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.transport import Query
@@ -25,6 +26,11 @@ def create_message(message_type: type[T], **fields: Any) -> T:
         return msgspec.convert(values, message_type)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid argument in {values!r:.300}: {error}") from error
+
+
+def encode_reason(reason: str | None) -> dict[str, str | None]:
+    """Return the query parameter that the audit log records."""
+    return {"reason": create_message(ReasonQuery, reason=reason).reason}
 
 
 class BaseCalls:

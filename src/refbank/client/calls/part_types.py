@@ -5,7 +5,7 @@ from __future__ import annotations
 import asyncio
 import time
 
-from refbank.client.calls.base import create_message
+from refbank.client.calls.base import create_message, encode_reason
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.errors import ConflictError, NotFoundError, UnavailableError
@@ -118,7 +118,12 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         return await self._request_change(name, "PUT", path, timeout_seconds, settings, query)
 
     async def resize_part_type(
-        self, name: str, capacity: int, *, timeout_seconds: float = RESIZE_TIMEOUT_SECONDS
+        self,
+        name: str,
+        capacity: int,
+        *,
+        reason: str | None = None,
+        timeout_seconds: float = RESIZE_TIMEOUT_SECONDS,
     ) -> Manifest | None:
         """Change the capacity, and return the first head that is certified for it.
 
@@ -128,7 +133,9 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         message = create_message(CapacityRequest, capacity=capacity)
         path, deadline = format_path(name, "capacity"), time.monotonic() + timeout_seconds
         seconds = min(timeout_seconds, TIMEOUT)
-        part_type = await self._request_change(name, "PUT", path, seconds, message)
+        part_type = await self._request_change(
+            name, "PUT", path, seconds, message, encode_reason(reason)
+        )
         min_seconds = seconds
         while True:
             seconds = max(round(deadline - time.monotonic()), min_seconds)
@@ -153,21 +160,34 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
                 )
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def retire_part_type(self, name: str, *, timeout_seconds: float = TIMEOUT) -> PartType:
+    async def retire_part_type(
+        self, name: str, *, reason: str | None = None, timeout_seconds: float = TIMEOUT
+    ) -> PartType:
         """Stop uploads and scoring, and unload the bank. All stored data stays."""
         return await self._request_change(
-            name, "PUT", format_path(name, "retirement"), timeout_seconds
+            name,
+            "PUT",
+            format_path(name, "retirement"),
+            timeout_seconds,
+            query=encode_reason(reason),
         )
 
     async def reactivate_part_type(
-        self, name: str, *, timeout_seconds: float = TIMEOUT
+        self, name: str, *, reason: str | None = None, timeout_seconds: float = TIMEOUT
     ) -> PartType:
         """Undo `retire_part_type`."""
         path = format_path(name, "retirement")
-        return await self._request_change(name, "DELETE", path, timeout_seconds)
+        return await self._request_change(
+            name, "DELETE", path, timeout_seconds, query=encode_reason(reason)
+        )
 
     async def delete_part_type(
-        self, name: str, *, part_type_id: str | None = None, timeout_seconds: float = TIMEOUT
+        self,
+        name: str,
+        *,
+        part_type_id: str | None = None,
+        reason: str | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> DeletionReply:
         """Delete the part type with all of its contributions and versions, for good.
 
@@ -178,7 +198,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
                 name, from_quorum=True, timeout_seconds=timeout_seconds
             )
             part_type_id = part_type.part_type_id
-        query = {"part_type_id": part_type_id}
+        query = {"part_type_id": part_type_id, **encode_reason(reason)}
         return await self._request(
             "DELETE", format_path(name), DeletionReply, timeout_seconds, query=query
         )

@@ -23,3 +23,7 @@ class RecordCalls(LedgerCalls):
             if page.next_after_version is None:
                 return RecordList(records=unite_records(records), blobs=page.blobs)
             after_version = page.next_after_version
+
+    async def list_cluster_records(self, *, timeout_seconds: float = TIMEOUT) -> list[LedgerRecord]:
+        """Return the audit records that belong to no part type's ledger, from a quorum."""
+        return await self._request("GET", "/v1/records", list[LedgerRecord], timeout_seconds)

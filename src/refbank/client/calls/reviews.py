@@ -6,7 +6,7 @@ import contextlib
 from collections.abc import Sequence
 from typing import Any
 
-from refbank.client.calls.base import create_message
+from refbank.client.calls.base import create_message, encode_reason
 from refbank.client.calls.ledger import (
     CONCURRENT_RETRACTION_COUNT,
     UPLOAD_TIMEOUT_SECONDS,
@@ -82,22 +82,28 @@ class ReviewCalls(LedgerCalls):
         part_type: str,
         contribution_id: str,
         *,
+        reason: str | None = None,
         timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
     ) -> list[NearCopy]:
         """Record that the contribution's listed near copies are normal, and return them."""
         path = format_contribution_path(part_type, contribution_id) + "/kept-copies"
-        return await self._request_ledger(part_type, "PUT", path, list[NearCopy], timeout_seconds)
+        return await self._request_ledger(
+            part_type, "PUT", path, list[NearCopy], timeout_seconds, query=encode_reason(reason)
+        )
 
     async def approve_contribution(
         self,
         part_type: str,
         contribution_id: str,
         *,
+        reason: str | None = None,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
     ) -> Receipt:
         """Acknowledge a held upload. Raises ConflictError if it has been rejected."""
         path = format_contribution_path(part_type, contribution_id) + "/approval"
-        return await self._request_ledger(part_type, "PUT", path, Receipt, timeout_seconds)
+        return await self._request_ledger(
+            part_type, "PUT", path, Receipt, timeout_seconds, query=encode_reason(reason)
+        )
 
     async def reject_contribution(
         self,

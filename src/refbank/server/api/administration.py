@@ -9,12 +9,15 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.audit import ReasonQuery
 from refbank.protocol.endpoint_trust import SCORING_URLS_PATH, ScoringUrlQuery, sign_scoring_urls
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import (
+    Credential,
     CredentialRequest,
     Member,
 )
+from refbank.server.api.audit import read_attribution
 from refbank.server.api.authorization import filter_status
 from refbank.server.api.forwarding import forward_request
 from refbank.server.api.requests import (
@@ -25,6 +28,7 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, NODES, READERS, Endpoint
 from refbank.server.cluster import administration, keys
+from refbank.server.cluster.audit_records import format_subject
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.spares import (
     READMISSION_PATH,
@@ -36,7 +40,7 @@ from refbank.server.concurrency import start_background_task
 from refbank.server.node import Node
 
 
-class CredentialQuery(msgspec.Struct, frozen=True):
+class CredentialQuery(ReasonQuery, frozen=True):
     site: str | None = None  # a station's; its scoring-only nodes get only the scoring token
 
 
@@ -98,7 +102,10 @@ class AdministrationApi:
         keyring, site = self._node.keyring, parse_parameters(request.query, CredentialQuery).site
         if (caller := request[CREDENTIAL_KEY]) != keyring.first_administrator:
             await administration.record_administrator(self._coordinator, caller)
-        issued = await administration.create_credential(self._coordinator, keyring, message, site)
+        issued = await administration.create_credential(
+            self._coordinator, keyring, message, read_attribution(request), site
+        )
+        await self._confirm_entries(issued.credential)
         return create_json_response(issued)
 
     async def revoke_credential(self, request: web.Request) -> web.Response:
@@ -107,8 +114,14 @@ class AdministrationApi:
             request.match_info["credential_id"],
             request[CREDENTIAL_KEY],
             self._node.keyring.first_administrator,
+            reason=read_attribution(request).reason,
         )
+        await self._confirm_entries(credential)
         return create_json_response(credential)
+
+    async def _confirm_entries(self, credential: Credential) -> None:
+        subject = format_subject("credential", credential.credential_id)
+        await self._node.cluster_records.confirm_subject(subject)
 
     async def _announce_members(self) -> web.Response:
         await self._coordinator.refresh_catalog()

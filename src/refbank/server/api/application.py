@@ -24,6 +24,7 @@ from refbank.protocol.messages import NO_QUORUM_HEADER, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.protocol.uploads import IncompleteUploadError
 from refbank.server.api.administration import AdministrationApi
+from refbank.server.api.audit import AuditApi
 from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
 from refbank.server.api.backups import DECISION_CALLS, BackupApi, add_backup_state
 from refbank.server.api.body_memory import MemoryBudget, Reservation
@@ -244,6 +245,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         PartTypeApi,
         AdministrationApi,
         EvaluationApi,
+        AuditApi,
         RecordApi,
         BackupApi,
         RestoreApi,

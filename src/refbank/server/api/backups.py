@@ -22,6 +22,11 @@ from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, Endpoint
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import decode_credentials
+from refbank.server.cluster.audit_records import (
+    decode_audit_records,
+    format_subject,
+    format_subject_prefix,
+)
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
     Head,
@@ -115,12 +120,15 @@ class BackupApi:
     async def get_subject_state(self, request: web.Request) -> web.Response:
         subject = validate_name(request.match_info["subject"], "subject")
         reads = [key + subject for key in (keys.PART_TYPES, keys.TOMBSTONES, keys.CREDENTIALS)]
+        reads.append(format_subject_prefix(format_subject("part-type", subject)))
+        reads.append(format_subject_prefix(format_subject("credential", subject)))
         records = (await self._coordinator.transact(reads=reads)).records
         return create_json_response(
             SubjectState(
                 part_type=decode_part_type(records, subject),
                 tombstones=tuple(decode_tombstones(records, subject)),
                 credential=next(iter(decode_credentials(records)), None),
+                records=tuple(decode_audit_records(records)),
             )
         )
 

@@ -6,16 +6,19 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import NotFoundError
+from refbank.protocol.audit import ReasonQuery
 from refbank.protocol.credentials import may_access_part_type
 from refbank.protocol.messages import (
     GROUP_URLS_HEADER,
     CapacityRequest,
     PartType,
     PartTypeSettings,
+    Text,
     Tombstone,
 )
 from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.part_type_ids import parse_generation
+from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_json_response,
@@ -24,11 +27,16 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
 from refbank.server.cluster import part_types
+from refbank.server.cluster.audit_records import format_subject
 from refbank.server.node import Node
 
 
 class ChangeQuery(msgspec.Struct, frozen=True):
     revision: int | None = None  # If the part type has another one, nothing is changed.
+
+
+class AuditedChangeQuery(ChangeQuery, frozen=True):
+    reason: Text | None = None
 
 
 class RestoreQuery(ChangeQuery, frozen=True):
@@ -48,7 +56,7 @@ class LookupQuery(QuorumQuery, frozen=True):
     part_type_id: str | None = None
 
 
-class DeletionQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class DeletionQuery(ReasonQuery, kw_only=True, frozen=True, forbid_unknown_fields=True):
     part_type_id: str  # confirms which part type of this name is meant
 
 
@@ -145,16 +153,21 @@ class PartTypeApi:
             settings,
             is_restored=query.is_restored,
             revision=query.revision,
+            attribution=read_attribution(request),
         )
-        return create_json_response(updated)
+        return await self._confirm_change(updated.name, updated)
+
+    async def _confirm_change(self, name: str, message: object) -> web.Response:
+        await self._node.cluster_records.confirm_subject(format_subject("part-type", name))
+        return create_json_response(message)
 
     async def _update_part_type(self, request: web.Request, **changes: object) -> web.Response:
         part_type = await self._find_part_type(request)
         revision = parse_parameters(request.query, ChangeQuery).revision
         updated = await part_types.update_part_type(
-            self._coordinator, part_type, revision, **changes
+            self._coordinator, part_type, revision, attribution=read_attribution(request), **changes
         )
-        return create_json_response(updated)
+        return await self._confirm_change(updated.name, updated)
 
     async def resize_part_type(self, request: web.Request) -> web.Response:
         capacity = (await read_message(request, CapacityRequest)).capacity
@@ -173,10 +186,17 @@ class PartTypeApi:
             request.match_info["part_type"],
             parse_parameters(request.query, DeletionQuery),
         )
+        await self._coordinator.refresh_catalog()
+        if current := self._node.catalog.part_types.get(name):
+            await self._node.audit_log.prepare_deletion(self._coordinator, current)
         tombstone = await part_types.delete_part_type(
-            self._coordinator, name, query.part_type_id, request[CREDENTIAL_KEY].subject
+            self._coordinator,
+            name,
+            query.part_type_id,
+            request[CREDENTIAL_KEY].subject,
+            reason=query.reason,
         )
-        return create_json_response(tombstone)
+        return await self._confirm_change(name, tombstone)
 
     async def restore_tombstone(self, request: web.Request) -> web.Response:
         tombstone = await read_message(request, Tombstone)

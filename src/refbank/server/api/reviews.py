@@ -9,7 +9,8 @@ from weakref import WeakKeyDictionary
 from aiohttp import web
 
 from refbank.protocol.limits import validate_name
-from refbank.protocol.reviews import NoveltyQuery, Rejection, RejectionRequest
+from refbank.protocol.reviews import HeldContribution, NoveltyQuery, Rejection, RejectionRequest
+from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_json_response,
@@ -88,15 +89,24 @@ class ReviewApi:
 
     async def keep_near_copies(self, request: web.Request) -> web.Response:
         contribution_id, archive = _get_contribution_id(request), await self._open_archive(request)
-        return create_json_response(
-            await self._node.earlier_copies.keep_copies(archive, contribution_id)
-        )
+        attribution, description = read_attribution(request), f"contribution_id={contribution_id}"
+        copies = await self._node.earlier_copies.keep_copies(archive, contribution_id)
+        await self._node.audit_log.record_review(archive, "kept_copies", description, attribution)
+        return create_json_response(copies)
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
         contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)
+        archive, attribution = await self._open_archive(request), read_attribution(request)
+
+        async def record_approval(held: HeldContribution) -> None:
+            description = f"contribution_id={contribution_id} of station_id={held.station_id}"
+            await self._node.audit_log.record_review(archive, "approval", description, attribution)
+
         async with self._approvals:
             return create_json_response(
-                await reviews.approve_contribution(contribution_id, request[CREDENTIAL_KEY].subject)
+                await reviews.approve_contribution(
+                    contribution_id, attribution.author, record_approval
+                )
             )
 
     async def reject_contribution(self, request: web.Request) -> web.Response:

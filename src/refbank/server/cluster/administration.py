@@ -19,7 +19,9 @@ from refbank.protocol.messages import (
     Member,
 )
 from refbank.protocol.part_type_ids import compute_current_generation, split_part_type_id
+from refbank.protocol.records import AuditAction
 from refbank.server.cluster import keys
+from refbank.server.cluster.audit_records import Attribution, format_subject
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
     Catalog,
@@ -48,13 +50,26 @@ async def _bind_part_types(coordinator: Coordinator, credential: Credential) -> 
     )
 
 
+def _encode_audit_puts(
+    credential: Credential, action: AuditAction, attribution: Attribution
+) -> dict[str, bytes]:
+    key, names = credential.credential_id, credential.part_types
+    description = f"credential_id={key} of {credential.role} {credential.subject}"
+    description += "" if names is None else f" for {', '.join(names)}"
+    return attribution.encode_puts(format_subject("credential", key), action, description)
+
+
 async def create_credential(
-    coordinator: Coordinator, keyring: Keyring, request: CredentialRequest, site: str | None = None
+    coordinator: Coordinator,
+    keyring: Keyring,
+    request: CredentialRequest,
+    attribution: Attribution,
+    site: str | None = None,
 ) -> IssuedCredential:
     if request.role == "admin" and request.part_types is not None:
         raise InvalidInputError(
             f"part_types={list(request.part_types)} cannot limit role='admin', which may issue any "
-            "credential; use the role 'station' or 'reader'"
+            "credential; use the role 'reviewer', 'station' or 'reader'"
         )
     credential = credentials.create_credential(
         request.role, request.subject, request.part_types, request.may_replicate
@@ -71,6 +86,7 @@ async def create_credential(
     issued = IssuedCredential(credential=credential, token=token)
     key = keys.CREDENTIALS + issued.credential.credential_id
     subject_key, spelling = _format_subject_key(credential), request.subject.encode()
+    audit_puts = _encode_audit_puts(credential, "credential", attribution)
     while True:
         snapshot = await coordinator.transact(reads=[subject_key, keys.SUBJECTS_INDEXED])
         is_indexed = keys.SUBJECTS_INDEXED in snapshot.records
@@ -82,7 +98,7 @@ async def create_credential(
                 await _index_subjects(coordinator, listed)
         result = await coordinator.transact(
             conditions={subject_key: snapshot.get_revision(subject_key)},
-            puts={key: msgspec.json.encode(issued.credential), subject_key: spelling},
+            puts={key: msgspec.json.encode(issued.credential), subject_key: spelling} | audit_puts,
         )
         if result.succeeded:
             return issued
@@ -159,6 +175,7 @@ async def revoke_credential(
     first_administrator: Credential | None = None,
     *,
     author: str | None = None,
+    reason: str | None = None,
 ) -> Credential:
     """Revoke a listed credential, the caller's own, or any ID if the list may be incomplete."""
     key = keys.CREDENTIALS + validate_name(credential_id, "credential_id")
@@ -184,9 +201,11 @@ async def revoke_credential(
             decision_id="revocation",
             description=f"the credential of {credential.role} {credential.subject}",
             author=author or caller.subject,
+            reason=reason,
             created_at=time.time(),
         )
         puts |= encode_pending_decision(decision)
+        puts |= _encode_audit_puts(credential, "revocation", Attribution(decision.author, reason))
     await coordinator.write_catalog({}, puts)
     # A node of release 0.5.0 ignores this change if it lacks an earlier one.
     if coordinator.catalog.feature_level < FEATURE_LEVEL_0_6:

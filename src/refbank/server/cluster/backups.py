@@ -43,6 +43,7 @@ _LISTED_DECISION_COUNT = 10  # in a problem's message
 _COMBINED_ID = "combined"
 _SINGLE_RUN_ID = "single-run"
 _POSITION_KEYS = (keys.CLUSTER_ID, keys.EPOCH)
+_CHANGE_KEYS = (keys.CATALOG_CHANGED, keys.AUDIT_CHANGED)
 
 
 class Follower(msgspec.Struct, frozen=True, kw_only=True):
@@ -186,12 +187,12 @@ class Backups:
         await self._update_state(remove_follower)
 
     async def read_changes(self, follower_id: str) -> BackupChanges:
-        reads = [*_POSITION_KEYS, keys.CATALOG_CHANGED, keys.PENDING_DECISIONS]
+        reads = [*_POSITION_KEYS, *_CHANGE_KEYS, keys.PENDING_DECISIONS]
         snapshot = await self._coordinator.transact(reads=reads)
         pending = decode_pending_records(snapshot.records).values()
         return BackupChanges(
             position=_decode_store_position(snapshot),
-            catalog_revision=snapshot.get_revision(keys.CATALOG_CHANGED),
+            catalog_revision=max(map(snapshot.get_revision, _CHANGE_KEYS)),
             subjects=tuple(
                 {r.decision.subject for r in pending if follower_id not in r.backup_ids}
             ),

@@ -37,6 +37,9 @@ DISK_RESETS = "disk-resets/"  # a node's key is written when its disk is found s
 ORPHAN_MARKERS = "orphan-markers/"  # by node ID: whether the node holds orphans
 FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore
 
+AUDIT_RECORDS = "audit/"  # by subject and ID; see audit_records.py
+AUDIT_CHANGED = "audit-changed"  # written with each, so that a backup follower runs a pass
+
 BACKUP = "backup/"
 BACKUP_STATE = "backup/state"  # with the followers; absent until the first backup begins
 PENDING_DECISIONS = "backup/pending/"  # by subject and ID; a deletion of the subject keeps them

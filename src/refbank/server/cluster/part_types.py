@@ -14,7 +14,12 @@ from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.backups import Decision
 from refbank.protocol.layout_rules import check_new_name
-from refbank.protocol.limits import MAX_PART_TYPE_COUNT, MAX_SHARD_COUNT, validate_name
+from refbank.protocol.limits import (
+    MAX_PART_TYPE_COUNT,
+    MAX_SHARD_COUNT,
+    MAX_TEXT_LENGTH,
+    validate_name,
+)
 from refbank.protocol.messages import PartType, PartTypeRequest, PartTypeSettings, Tombstone
 from refbank.protocol.part_type_ids import (
     compute_current_generation,
@@ -23,7 +28,9 @@ from refbank.protocol.part_type_ids import (
     resolve_first_id,
     round_deletion_time,
 )
+from refbank.protocol.records import AuditAction
 from refbank.server.cluster import keys
+from refbank.server.cluster.audit_records import Attribution, format_subject
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
     Catalog,
@@ -174,8 +181,28 @@ async def create_part_type(
     return existing
 
 
+def _describe_change(current: PartType, updated: PartType) -> tuple[AuditAction, str]:
+    if updated.is_retired != current.is_retired:
+        action: AuditAction = "retirement" if updated.is_retired else "reactivation"
+        return action, f"part_type_id={updated.part_type_id}"
+    before, after = (
+        {**msgspec.structs.asdict(item), **msgspec.structs.asdict(item.settings), "settings": None}
+        for item in (current, updated)
+    )
+    changes = [
+        f"{k} from {before[k]} to {value}" for k, value in after.items() if before[k] != value
+    ]
+    action = "resize" if updated.capacity != current.capacity else "configuration"
+    return action, ", ".join(changes)[:MAX_TEXT_LENGTH]
+
+
 async def update_part_type(
-    coordinator: Coordinator, part_type: PartType, revision: int | None = None, **changes: Any
+    coordinator: Coordinator,
+    part_type: PartType,
+    revision: int | None = None,
+    *,
+    attribution: Attribution | None = None,
+    **changes: Any,
 ) -> PartType:
     """Set fields of `part_type`, and keep concurrent changes to the others.
 
@@ -200,6 +227,9 @@ async def update_part_type(
             return current
         head = decode_head(snapshot.records, name)
         conditions, puts = {key: snapshot.get_revision(key)}, {key: msgspec.json.encode(updated)}
+        if attribution is not None and updated != current:
+            subject = format_subject("part-type", name)
+            puts |= attribution.encode_puts(subject, *_describe_change(current, updated))
         is_postponed = "capacity" in changes and head is not None and head.is_resize_postponed
         if updated.capacity != current.capacity or is_postponed:
             if keys.HEADS + name in snapshot.records or pending_key in snapshot.records:
@@ -248,13 +278,20 @@ async def configure_part_type(
     *,
     is_restored: bool = False,
     revision: int | None = None,
+    attribution: Attribution | None = None,
 ) -> PartType:
     if not is_restored:
         sites = {m.site for m in coordinator.catalog.list_members()} | {*part_type.settings.sites}
         for site in settings.sites:
             check_new_name(site, sites, "site")
             sites.add(site)
-    return await update_part_type(coordinator, part_type, revision, settings=settings)
+    return await update_part_type(
+        coordinator,
+        part_type,
+        revision,
+        attribution=None if is_restored else attribution,
+        settings=settings,
+    )
 
 
 async def delete_part_type(
@@ -263,6 +300,7 @@ async def delete_part_type(
     part_type_id: str,
     deleted_by: str,
     *,
+    reason: str | None = None,
     is_replacement: bool = False,
     ends_credentials: bool = True,
 ) -> Tombstone:
@@ -322,12 +360,17 @@ async def delete_part_type(
             decision_id=part_type_id,
             description=f"part_type_id={part_type_id}",
             author=deleted_by,
+            reason=reason,
             created_at=tombstone.deleted_at,
+        )
+        audit_puts = Attribution(deleted_by, reason).encode_puts(
+            format_subject("part-type", name), "deletion", decision.description
         )
         result = await coordinator.write_catalog(
             conditions,
             {key: msgspec.json.encode([*tombstones, tombstone])}
-            | encode_pending_decision(decision),
+            | encode_pending_decision(decision)
+            | audit_puts,
             [k for k in keys.list_part_type_keys(name) if not k.startswith(kept_prefixes)],
         )
         if result.succeeded:

@@ -50,6 +50,7 @@ RECOVERED_KEYS = (
     keys.REVIEWS,
     keys.FIRST_VERSION,
     keys.BACKUP,
+    keys.AUDIT_RECORDS,
 )
 _EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
 ETCD_START_TIMEOUT_SECONDS = 60.0

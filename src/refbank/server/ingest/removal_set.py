@@ -13,6 +13,7 @@ from refbank.protocol.ledger import PendingRemovals, Removal, UnmatchedRetractio
 from refbank.protocol.removals import (
     RemovalList,
     convert_to_stored,
+    describe_target,
     select_retractions,
     select_withdrawals,
     split_removals,
@@ -35,13 +36,6 @@ _PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
 logger = logging.getLogger(__name__)
 
 
-def _describe_target(removal: Removal) -> str:
-    if removal.contribution_id is None and removal.approval is not None:
-        return f"batch_id={removal.approval.batch_id} of station_id={removal.station_id}"
-    rows = f"{len(removal.row_indices)} rows of " if removal.row_indices else ""
-    return f"{rows}contribution_id={removal.contribution_id}"
-
-
 def _encode_decision(name: str, removals: Sequence[Removal]) -> dict[str, bytes]:
     """One record stands for all `removals` of a transaction."""
     first, suffix = removals[0], f" and {len(removals) - 1} more" if removals[1:] else ""
@@ -49,7 +43,7 @@ def _encode_decision(name: str, removals: Sequence[Removal]) -> dict[str, bytes]
         kind=first.kind,
         subject=name,
         decision_id=first.removal_id,
-        description=_describe_target(first) + suffix,
+        description=describe_target(first) + suffix,
         author=first.author,
         reason=first.reason,
         created_at=first.created_at,

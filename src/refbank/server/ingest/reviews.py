@@ -6,7 +6,7 @@ import dataclasses
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
@@ -111,8 +111,16 @@ class Reviews:
             await self._forget_upload(snapshot, held)
         return record.receipt, snapshot
 
-    async def approve_contribution(self, contribution_id: str, approved_by: str) -> Receipt:
-        """Acknowledge a held upload like any other, or return its receipt if it has one."""
+    async def approve_contribution(
+        self,
+        contribution_id: str,
+        approved_by: str,
+        record_approval: Callable[[HeldContribution], Awaitable[None]] | None = None,
+    ) -> Receipt:
+        """Acknowledge a held upload like any other, or return its receipt if it has one.
+
+        `record_approval` is awaited first, so that no crash can hide the approval.
+        """
         archive = self._archive
         while True:
             state, snapshot = await self._read_decision(contribution_id)
@@ -140,6 +148,8 @@ class Reviews:
                     read_origins, archive.store.blobs, state.blob
                 )
                 upload = dataclasses.replace(upload, origins=origins)
+                if record_approval is not None:
+                    await record_approval(review)
                 receipt = await self._ingest.ingest_upload(upload, vectors)
             except ContributionRejectedError:
                 continue

@@ -64,6 +64,7 @@ class Approvals:
         model: PartModel | None,
         has_shift: bool,
         deduplicate: bool,
+        operator: str | None = None,
     ) -> int:
         """`model` is None without a calibration. `has_shift` is that of the inspected parts."""
         array = convert_to_array(patches, "patches")
@@ -79,7 +80,7 @@ class Approvals:
                     record_part_size(properties, patch_count)
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
-            batch_id = self._reference_set.add_batch(rows, part_id)
+            batch_id = self._reference_set.add_batch(rows, part_id, operator)
             if digest:
                 self._database.insert_row("batch_digests", batch_id, digest)
             if model is None:

@@ -120,7 +120,9 @@ class ReferenceSet:
         is_in_range = 1 <= batch_id <= self.read_last_batch_id()
         return is_in_range and bool(self.list_issued_batch_ids(batch_id, batch_id + 1))
 
-    def add_batch(self, rows: NDArray[Any], part_id: str | None = None) -> int:
+    def add_batch(
+        self, rows: NDArray[Any], part_id: str | None = None, operator: str | None = None
+    ) -> int:
         """Store all of `rows` or none. Only one segment at a time is converted to float32."""
         row_bytes = 4 * rows.shape[1]
         segment_size = _SEGMENT_BYTES // row_bytes
@@ -151,7 +153,9 @@ class ReferenceSet:
                 )
                 self._database.insert_row("coverages", array_id, coverage.tobytes())
                 if start == 0:
-                    self._database.insert_row("approvals", batch_id, array_id, time.time(), part_id)
+                    self._database.insert_row(
+                        "approvals", batch_id, array_id, time.time(), part_id, operator
+                    )
         return batch_id
 
     def find_intact_batch(self, digest: bytes) -> int | None:
@@ -165,9 +169,12 @@ class ReferenceSet:
 
     def read_approval(self, batch_id: int) -> Approval:
         """A batch from release 0.3.0 has no time. One evicted before 0.5.0 has only its ID."""
-        statement = "SELECT approved_at, part_id FROM approvals WHERE batch_id = ?"
+        statement = "SELECT approved_at, part_id, operator FROM approvals WHERE batch_id = ?"
         if rows := self._database.run_query(statement, batch_id):
-            return Approval(batch_id=batch_id, approved_at=rows[0][0], part_id=rows[0][1])
+            approved_at, part_id, operator = rows[0]
+            return Approval(
+                batch_id=batch_id, approved_at=approved_at, part_id=part_id, operator=operator
+            )
         statement = "SELECT digest FROM untimed_batches WHERE batch_id = ?"
         rows = self._database.run_query(statement, batch_id)
         return Approval(batch_id=batch_id, batch_digest=rows[0][0] if rows else None)

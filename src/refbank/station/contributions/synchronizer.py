@@ -98,8 +98,12 @@ class Synchronizer:
         return part_type
 
     def sync_contributions(
-        self, bank: PartTypeClient, get_local_manifest: Callable[[], Manifest | None]
+        self,
+        bank: PartTypeClient,
+        get_local_manifest: Callable[[], Manifest | None],
+        register_defects: Callable[[PartTypeClient], None] = lambda _: None,
     ) -> list[Receipt]:
+        """`register_defects` precedes every upload, which could cover one of those defects."""
         database, reference_set, limits = self._database, self._reference_set, self._limits
         started_at, self.last_error = self._clock(), None
         delivery = self._create_delivery(bank, started_at)
@@ -112,6 +116,7 @@ class Synchronizer:
             self._binding.check_cluster(bank.timeout_seconds)
             self._heads.check_history(bank.timeout_seconds)
             check_not_retired(self._fetch_part_type(bank))
+            register_defects(bank)
             cluster, head = self._binding.identity, bank.read_head()
             delivery.reconcile_ledger(self._ledger, head)
             delivery.send_entries()

@@ -37,15 +37,24 @@ class KnownDefect(msgspec.Struct, frozen=True, kw_only=True):
     sample_data: bytes
     sample_distances: list[float]
     threshold: float | None = None  # at that time; None if a release before 0.5.0 registered it
+    # Of the patches to register, farthest first. None before release 0.6.0: those of the sample.
+    registered_indices: list[int] | None = None
     is_overridden: bool = False
     overridden_cover: Cover | None = None  # None until the override has been checked
+    # `stable`, if the override was for a later version. Failing up to it ends no override.
+    overridden_after_version: int = 0
+
+    def has_override_on(self, version: int) -> bool:
+        return self.is_overridden and version > self.overridden_after_version
 
     def get_sample(self) -> Vectors:
         return np.frombuffer(self.sample_data, np.float32).reshape(-1, self.dimension)
 
 
 def remove_override(defect: KnownDefect) -> KnownDefect:
-    return msgspec.structs.replace(defect, is_overridden=False, overridden_cover=None)
+    return msgspec.structs.replace(
+        defect, is_overridden=False, overridden_cover=None, overridden_after_version=0
+    )
 
 
 class DefectFiles:

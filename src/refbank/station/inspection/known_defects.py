@@ -2,13 +2,14 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import functools
 import logging
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -22,6 +23,7 @@ from refbank.errors import (
     RefbankError,
 )
 from refbank.protocol.call_options import Priority
+from refbank.protocol.evaluation import MAX_DEFECT_PATCH_COUNT, MAX_STATION_DEFECT_COUNT
 from refbank.protocol.scores import ScoreResult
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.disk_worker import DiskWorker
@@ -31,8 +33,9 @@ from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import KnownDefectState, Verdict
 from refbank.vectors import Vectors, compute_vectors_digest
 
-MAX_DEFECT_COUNT = 200  # Their samples are then as large as two parts.
+MAX_DEFECT_COUNT = MAX_STATION_DEFECT_COUNT  # Their samples are then as large as two parts.
 _SAMPLE_PATCH_COUNT = 8
+_CHANNEL_TIMEOUT_SECONDS = 3.0
 _CACHED_VERSION_COUNT = 2  # the replica's current version, and the one that it prepares
 
 logger = logging.getLogger(__name__)
@@ -137,16 +140,21 @@ class KnownDefects:
             if verdict.score <= verdict.threshold:
                 raise InvalidInputError(
                     f"defect_id={defect_id!r} already passes: on version {verdict.version}, its "
-                    f"score {verdict.score:.6g} is within the threshold {verdict.threshold:.6g}"
+                    f"score {verdict.score:.6g} is within the threshold {verdict.threshold:.6g}. "
+                    "Register a missed defect with `refbank evaluation-set add`"
                 )
-            indices = np.argsort(-distances)[:_SAMPLE_PATCH_COUNT]
-            indices = indices[distances[indices] > verdict.threshold]
+            registered_indices = np.argsort(-distances)[:MAX_DEFECT_PATCH_COUNT]
+            registered_indices = registered_indices[
+                distances[registered_indices] > verdict.threshold
+            ]
+            indices = registered_indices[:_SAMPLE_PATCH_COUNT]
             defect = KnownDefect(
                 dimension=patches.shape[1],
                 digest=digest,
                 sample_data=patches[indices].tobytes(),
                 sample_distances=distances[indices].tolist(),
                 threshold=verdict.threshold,
+                registered_indices=registered_indices.tolist(),
             )
             self._store_defect(defect_id, defect, patches)
         self._on_change()
@@ -183,13 +191,29 @@ class KnownDefects:
                 self._passing = {key: ids for key, ids in self._passing.items() if key != defect_id}
         self._on_change()
 
-    def override_defect(self, defect_id: str) -> None:
+    def _find_held_version(self, bank: PartTypeClient, defect_id: str) -> int:
+        """Return the channel's version if the gate may keep it behind for this defect, else 0."""
+        if defect_id in self._defects and defect_id not in self._passing:
+            with contextlib.suppress(RefbankError):
+                channel = bank.client.get_channel(
+                    bank.part_type, bank.channel, timeout_seconds=_CHANNEL_TIMEOUT_SECONDS
+                )
+                return channel.version if channel.version < channel.head_version else 0
+        return 0
+
+    def override_defect(self, defect_id: str, bank: PartTypeClient | None = None) -> None:
+        held_version = 0 if bank is None else self._find_held_version(bank, defect_id)
         with self._write_lock:
             self._check_exists(defect_id)
             if (stored := self._files.read_defect(defect_id)) is None:
                 raise InvalidInputError(f"defect_id={defect_id!r} is corrupt; remove it instead")
             cover = self._covers.get(defect_id) if defect_id in self._passing else None
-            defect = msgspec.structs.replace(stored[0], is_overridden=True, overridden_cover=cover)
+            defect = msgspec.structs.replace(
+                stored[0],
+                is_overridden=True,
+                overridden_cover=cover,
+                overridden_after_version=held_version,
+            )
             self._store_defect(defect_id, defect, stored[1])
         logger.warning("known defect_id=%r has is_overridden=True", defect_id)
         self._on_change()
@@ -204,6 +228,17 @@ class KnownDefects:
         if not defect.is_overridden:
             logger.warning("known defect_id=%r has failed, so its override has ended", defect_id)
             self._on_change()
+
+    def get_defects(self) -> Mapping[str, KnownDefect | None]:
+        """A defect whose file is corrupt has None."""
+        return self._defects
+
+    def read_registered_patches(self, defect_id: str) -> Vectors | None:
+        """Return the patches that the cluster's gate needs; None if the defect's file is lost."""
+        if (stored := self._files.read_defect(defect_id)) is None:
+            return None
+        indices = stored[0].registered_indices
+        return stored[0].get_sample() if indices is None else stored[1][indices]
 
     def list_states(self) -> list[KnownDefectState]:
         with self._lock:
@@ -334,7 +369,8 @@ class KnownDefects:
         if version[0] >= self._newest_version:
             for defect_id, score in self._score_samples(bank, version, priority).items():
                 has_failed = (score.exact_score or score.lower_bound) > max_threshold
-                if has_failed and (defect := defects.get(defect_id)) and defect.is_overridden:
+                defect = defects.get(defect_id)
+                if has_failed and defect and defect.has_override_on(version[0]):
                     self._update_override(defect_id, defect, remove_override(defect))
         blocking_ids = {
             defect_id

@@ -200,14 +200,16 @@ class StationApi:
         self, _: web.Request, query: messages.DefectQuery
     ) -> messages.Done:
         """Let parts pass although this defect would, until it fails again."""
-        await self.threads.run_call(self.station.override_known_defect, query.defect_id)
+        options = msgspec.structs.asdict(query)
+        await self.threads.run_call(self.station.override_known_defect, **options)
         return messages.Done()
 
     async def remove_known_defect(
         self, _: web.Request, query: messages.DefectQuery
     ) -> messages.Done:
         """Delete a known defect."""
-        await self.threads.run_call(self.station.remove_known_defect, query.defect_id)
+        options = msgspec.structs.asdict(query)
+        await self.threads.run_call(self.station.remove_known_defect, **options)
         return messages.Done()
 
     async def sync_contributions(

@@ -39,12 +39,14 @@ class ApprovalQuery(ArrayQuery, frozen=True, kw_only=True):
     """The parameters of `Station.add_approved_patches`."""
 
     part_id: str | None = None
+    operator: str | None = None
 
 
 class CalibrationQuery(ArrayQuery, frozen=True, kw_only=True):
     false_reject_rate: float = 0.01
     exclude_outliers: bool = True
     allow_young_bank: bool = False
+    operator: str | None = None
     timeout_seconds: Timeout = DEFAULT_TIMEOUT_SECONDS
 
 
@@ -54,6 +56,8 @@ class BatchQuery(Query, frozen=True, kw_only=True):
 
 class DefectQuery(Query, frozen=True, kw_only=True):
     defect_id: str
+    operator: str | None = None
+    reason: str | None = None
 
 
 class DefectPatchesQuery(ArrayQuery, frozen=True, kw_only=True):

@@ -1,0 +1,143 @@
+"""`refbank evaluation-set`: adds, lists and removes a part type's labelled parts."""
+
+from __future__ import annotations
+
+from collections import Counter
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+from numpy.typing import NDArray
+
+from refbank.cli.array_files import ArrayOption, read_array
+from refbank.cli.options import (
+    DEFAULT_CONFIG,
+    ConfigOption,
+    ExtractorOption,
+    JsonOption,
+    PartTypeArgument,
+    ReasonOption,
+    open_client,
+)
+from refbank.cli.output import (
+    create_progress,
+    format_time,
+    print_backup_state,
+    print_json,
+    print_records,
+)
+from refbank.errors import InvalidInputError
+from refbank.protocol.evaluation import EvaluationPart
+from refbank.protocol.records import Label
+
+_MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grids are as wide
+
+application = typer.Typer()
+
+
+def _print_parts(parts: Sequence[EvaluationPart]) -> None:
+    print_records(
+        {
+            "Part": lambda part: part.part_id,
+            "Label": lambda part: part.label,
+            "Class": lambda part: part.defect_class,
+            "Patches": lambda part: part.patch_count,
+            "Added by": lambda part: part.added_by,
+            "Added at": lambda part: format_time(part.added_at),
+        },
+        parts,
+    )
+
+
+def _split_parts(
+    path: Path, array: NDArray[Any], part_id: str, is_batch: bool | None
+) -> list[tuple[str, NDArray[Any]]]:
+    """Return the file's parts with their IDs."""
+    if is_batch is None:
+        if array.ndim == 3 and len(array) > 1 and array.shape[1] >= _MIN_FLATTENED_PATCH_COUNT:
+            raise InvalidInputError(
+                f"{path} has shape {array.shape}; pass --batch if it has {len(array)} parts, or "
+                "--single if it is the grid of one"
+            )
+        is_batch = array.ndim > 3 and len(array) > 1
+    if is_batch and array.ndim < 3:
+        raise InvalidInputError(f"{path} has shape {array.shape}; --batch needs at least 3 axes")
+    if is_batch:
+        return [(f"{part_id}-{index}", part) for index, part in enumerate(array)]
+    return [(part_id, array)]
+
+
+@application.command("add")
+def add_parts(
+    part_type: PartTypeArgument,
+    files: Annotated[list[Path], typer.Argument(help="Patches, as .npy, .npz or safetensors.")],
+    label: Annotated[Label, typer.Option(help="Of all these parts.")],
+    defect_class: Annotated[str | None, typer.Option(help="Such as crack.")] = None,
+    part_id: Annotated[
+        str | None, typer.Option(help="For a single file.", show_default="the file's stem")
+    ] = None,
+    is_batch: Annotated[
+        bool | None,
+        typer.Option(
+            "--batch/--single",
+            help="Whether the first axis counts parts, whose IDs then end in -0, -1, ...",
+            show_default="a batch has 4 axes",
+        ),
+    ] = None,
+    array_name: ArrayOption = None,
+    extractor_id: ExtractorOption = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Add parts that were never approved into the bank. A repetition has no effect."""
+    file_ids = [part_id or path.stem for path in files]
+    if repeated_ids := [key for key, count in Counter(file_ids).items() if count > 1]:
+        raise InvalidInputError(f"several files would have part_id={repeated_ids[0]!r}")
+    added: list[EvaluationPart] = []
+    with open_client(config) as client, create_progress() as progress:
+        for path, file_id in progress.track(list(zip(files, file_ids, strict=True))):
+            for key, patches in _split_parts(path, read_array(path, array_name), file_id, is_batch):
+                try:
+                    part = client.add_evaluation_part(
+                        part_type,
+                        patches,
+                        part_id=key,
+                        label=label,
+                        defect_class=defect_class,
+                        extractor_id=extractor_id,
+                    )
+                except InvalidInputError as error:
+                    message = f"cannot add {path}, after {len(added)} other parts: {error}"
+                    raise InvalidInputError(message) from error
+                added.append(part)
+    (print_json if as_json else _print_parts)(added)
+
+
+@application.command("list")
+def list_parts(
+    part_type: PartTypeArgument, config: ConfigOption = DEFAULT_CONFIG, as_json: JsonOption = False
+) -> None:
+    """List the set's parts."""
+    with open_client(config) as client:
+        (print_json if as_json else _print_parts)(client.list_evaluation_parts(part_type))
+
+
+@application.command("remove")
+def remove_parts(
+    part_type: PartTypeArgument,
+    part_ids: Annotated[list[str], typer.Argument(help="IDs from `list`.")],
+    reason: ReasonOption = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove parts from the set. The gate then no longer protects the defective ones."""
+    part_ids = list(dict.fromkeys(part_ids))
+    with open_client(config) as client:
+        for part_id in part_ids:
+            client.remove_evaluation_part(part_type, part_id, reason=reason)
+        print_backup_state([client.wait_until_backed_up(part_type)])
+    if as_json:
+        print_json(part_ids)
+    else:
+        print(f"Removed {len(part_ids)} parts from the evaluation set of {part_type}.")

@@ -1,0 +1,109 @@
+"""Confirms the cluster's own audit records, and repeats those that a recovery has lost."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from refbank.errors import UnavailableError
+from refbank.protocol.messages import Member
+from refbank.protocol.records import LedgerRecord
+from refbank.quorum import compute_majority
+from refbank.server.archive.entry_copies import EntryCopies
+from refbank.server.cluster import keys
+from refbank.server.cluster.audit_records import (
+    decode_audit_records,
+    encode_audit_records,
+    format_subject_prefix,
+)
+from refbank.server.cluster.broadcast import call_until_enough
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.ledger.tail import select_records
+
+AUDIT_COPIES_PATH = "/internal/audit-copies"
+_DIRECTORY_NAME = "audit"
+_BATCH_RECORD_COUNT = 100  # The metadata store limits a transaction's operations.
+_RECONCILIATION_INTERVAL_SECONDS = 3600.0
+_CONFIRMATION_TIMEOUT_SECONDS = 5.0
+
+logger = logging.getLogger(__name__)
+
+
+def _split_records(records: Sequence[LedgerRecord]) -> list[Sequence[LedgerRecord]]:
+    starts = range(0, len(records), _BATCH_RECORD_COUNT)
+    return [records[start : start + _BATCH_RECORD_COUNT] for start in starts]
+
+
+class ClusterRecords:
+    def __init__(self, coordinator: Coordinator, data_directory: Path) -> None:
+        self._coordinator, self._catalog = coordinator, coordinator.catalog
+        self._peers, self._copies = coordinator.peers, EntryCopies(data_directory / _DIRECTORY_NAME)
+        self._reconciled_epoch, self._reconciliation_due_at = -1, 0.0
+
+    async def list_records(self, subject: str | None = None) -> list[LedgerRecord]:
+        """Return those of one subject or of all, from a quorum."""
+        prefix = keys.AUDIT_RECORDS if subject is None else format_subject_prefix(subject)
+        result = await self._coordinator.store.transact(reads=[prefix])
+        return await asyncio.to_thread(decode_audit_records, result.records)
+
+    async def store_copies(self, records: Sequence[LedgerRecord]) -> None:
+        await asyncio.to_thread(self._copies.write_entries, records)
+
+    async def _replicate_records(self, records: Sequence[LedgerRecord]) -> None:
+        async def store_on_member(member: Member) -> None:
+            if member.node_id == self._peers.member.node_id:
+                await self.store_copies(records)
+            else:
+                await self._peers.call_peer(member, "POST", AUDIT_COPIES_PATH, message=records)
+
+        if self._catalog.feature_level >= FEATURE_LEVEL_0_6:  # Otherwise they are copied later.
+            voters = self._catalog.list_voters()
+            majority_count = compute_majority(len(voters))
+            await call_until_enough(
+                self._peers,
+                "copying audit records",
+                voters,
+                store_on_member,
+                lambda succeeded: len(succeeded) >= majority_count,
+            )
+
+    async def confirm_subject(self, subject: str) -> None:
+        """Copy the subject's newest records, also an earlier attempt's, to a majority.
+
+        Their change already applies, and may be the deletion that frees full disks. So a failure
+        leaves the copies to `reconcile_copies`.
+        """
+        try:
+            async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
+                records = sorted(await self.list_records(subject), key=lambda r: r.created_at)
+                await self._replicate_records(records[-_BATCH_RECORD_COUNT:])
+        except (UnavailableError, TimeoutError) as error:
+            logger.warning("the audit records of %s have no copies yet: %r", subject, error)
+            self._reconciliation_due_at = 0.0
+
+    async def commit_records(self, records: Sequence[LedgerRecord]) -> None:
+        """Unite the store's records with `records`, without making copies."""
+        for batch in _split_records(records):
+            await self._coordinator.store.transact(puts=encode_audit_records(*batch))
+
+    async def add_records(self, records: Sequence[LedgerRecord]) -> None:
+        """Like `commit_records`, and return once they are confirmed."""
+        await self.commit_records(records)
+        for batch in _split_records(records):
+            await self._replicate_records(batch)
+
+    async def reconcile_copies(self) -> None:
+        """Unite this node's copies with the store: at its start, after a recovery, and hourly."""
+        epoch, now = self._catalog.position[0], time.monotonic()
+        is_due = epoch != self._reconciled_epoch or now >= self._reconciliation_due_at
+        if is_due and self._peers.list_admitted([self._peers.member]):
+            copies = set(select_records(await asyncio.to_thread(self._copies.list_entries)))
+            stored = await self.list_records()
+            await self.commit_records(list(copies.difference(stored)))
+            await self.store_copies([record for record in stored if record not in copies])
+            self._reconciled_epoch = epoch
+            self._reconciliation_due_at = now + _RECONCILIATION_INTERVAL_SECONDS

@@ -174,6 +174,19 @@ class TestStationReplicas:
         assert min(report.verdict_counts["local"], report.verdict_counts["cluster"]) > 0
 
 
+class TestManualChannel:
+    def test_promises_hold(self, tmp_path):
+        options = RunOptions(seed=31, node_count=3)
+        report = assert_promises_hold(tmp_path, options, ["kill_all+stable"])
+        assert report.verdict_counts["not_inspected"] > 0  # The guard has refused the defect.
+
+
+class TestGate:
+    def test_promises_hold(self, tmp_path):
+        options = RunOptions(seed=32, metadata="sqlite", node_count=3)
+        assert_promises_hold(tmp_path, options, ["kill_nodes_while_gate_blocks"])
+
+
 class TestPartitions:
     def test_promises_hold(self, tmp_path):
         fault_names = ["partition_etcd_leader", "drop_connections_one_way", "partition_all"]

@@ -6,6 +6,7 @@ import functools
 from collections.abc import Callable
 
 from refbank.testing.faults import (
+    channel_faults,
     combined_faults,
     disk_faults,
     identity_faults,
@@ -129,6 +130,10 @@ _LINE_FAULTS: list[Fault] = [
     row_file_faults.corrupt_rows_on_disk,
     row_file_faults.block_row_reads,
 ]
+_CHANNEL_FAULTS: list[Fault] = [
+    channel_faults.kill_at_each_promotion_step,
+    channel_faults.kill_nodes_while_gate_blocks,
+]
 _LINE_DISK_FAULTS: list[Fault] = [
     replica_faults.cut_line_power_at_each_update_step,
     replica_faults.fill_line_disk,
@@ -155,6 +160,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         ([network_faults.partition_etcd_leader], options.is_sandboxed and has_etcd),
         (_MOUNTED_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
         (_LINE_FAULTS, True),
+        (_CHANNEL_FAULTS, is_current),
         ([replica_faults.retract_while_merges_wait], is_current),
         ([replica_faults.retract_while_line_is_cut_off], options.is_sandboxed),
         (_LINE_DISK_FAULTS, options.is_sandboxed and can_mount_disks()),
@@ -162,6 +168,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     ]
     faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
     faults |= replica_faults.list_faults_under_line(faults)
+    faults |= channel_faults.list_faults_under_stable(faults) if is_current else {}
     faults |= slow_faults.list_slow_faults(options)
     for failpoint in list_failpoints():
         if (has_etcd or not failpoint.is_in_rejoin) and (is_current or not failpoint.is_in_packing):

@@ -76,6 +76,7 @@ def _inspect_part(
             version=verdict.version,
             distances=events.pack_array(verdict.distances),
             vector_ids=events.pack_array(verdict.vector_ids),
+            channel="stable",
             top_count=top_count,
         )
     reason = verdict.reason or ""

@@ -163,7 +163,7 @@ def kill_all_under_line(testbed: FaultTestbed) -> None:
         testbed.start_nodes(testbed.nodes)
 
 
-def _publish_defect(line: LinePc) -> str:
+def publish_defect(line: LinePc) -> str:
     """Return the contribution's ID, once all stations have a version that covers the defect."""
     client = line.testbed.client
     receipt = client.submit_contribution(
@@ -179,7 +179,7 @@ def _publish_defect(line: LinePc) -> str:
     return receipt.contribution_id
 
 
-def _retract_defect(testbed: FaultTestbed, contribution_id: str) -> None:
+def retract_defect(testbed: FaultTestbed, contribution_id: str) -> None:
     testbed.client.retract_contribution(
         COLOCATED.name,
         contribution_id,
@@ -191,9 +191,9 @@ def _retract_defect(testbed: FaultTestbed, contribution_id: str) -> None:
 def retract_while_line_is_cut_off(testbed: FaultTestbed) -> None:
     """The checker requires that the verdicts meanwhile admit the age of their version."""
     with run_line_pc(testbed) as line, audit.require_success("P5", "retracting a defect"):
-        contribution_id = _publish_defect(line)
+        contribution_id = publish_defect(line)
         with line.cut_off():
-            _retract_defect(testbed, contribution_id)
+            retract_defect(testbed, contribution_id)
             testbed.client.wait_until_retracted(
                 COLOCATED.name, contribution_id, LIVENESS_TIMEOUT_SECONDS
             )
@@ -205,9 +205,9 @@ def retract_while_line_is_cut_off(testbed: FaultTestbed) -> None:
 def retract_while_merges_wait(testbed: FaultTestbed) -> None:
     """The checker requires that the removal guard stops the defect, also after a restart."""
     with run_line_pc(testbed) as line, audit.require_success("P5", "retracting a defect"):
-        contribution_id = _publish_defect(line)
+        contribution_id = publish_defect(line)
         with hold_failpoint(testbed.failpoint_directory, f"merge-{COLOCATED.name}"):
-            _retract_defect(testbed, contribution_id)
+            retract_defect(testbed, contribution_id)
             time.sleep(3 * MAX_GUARD_SECONDS)
             line.kill_stations()
             line.start_stations()

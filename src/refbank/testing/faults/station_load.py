@@ -159,6 +159,7 @@ class StationLoad:
                 started_at=started_at,
                 patches=events.pack_array(patches),
                 version=verdict.version,
+                channel="stable",
                 distances=events.pack_array(verdict.distances),
             )
         )

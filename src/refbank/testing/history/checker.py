@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 
 from refbank.testing.history import (
+    channel_checks,
     geometry_checks,
     guard_checks,
     ledger_checks,
@@ -136,6 +137,7 @@ def check_history(
             *version_checks.check_monotonicity(history),
             *restore_checks.check_restores(history),
             *verdict_checks.check_verdicts(history),
+            *channel_checks.check_channels(history),
             *guard_checks.check_removal_guard(history, quorum_changes),
             *refusal_checks.check_refusals(history),
             *review_checks.check_false_holds(history),

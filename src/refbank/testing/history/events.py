@@ -19,6 +19,7 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.formats import FormatHeader, decode_record
+from refbank.protocol.channels import ChannelName, PromotionPolicy
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.origins import Approval, Origins
@@ -139,7 +140,7 @@ class Publication(_Event, frozen=True, kw_only=True):
 
 
 class Score(_Event, frozen=True, kw_only=True):
-    """A score or a verdict. Versions must never decrease within one `session`."""
+    """A score or a verdict. Versions must never decrease within one `session` and `channel`."""
 
     part_type: str
     session: str
@@ -150,6 +151,7 @@ class Score(_Event, frozen=True, kw_only=True):
     digest: str | None = None  # a verdict has neither a digest nor vector IDs
     vector_ids: bytes | None = None
     requested_version: int | None = None
+    channel: ChannelName = "latest"
     top_count: int | None = None
     excluded_ids: bytes | None = None  # for each patch, the one or two vector IDs that it ignores
     without_removed_rows: bool = False  # The removal guard asks for any remaining row that is near.
@@ -218,6 +220,44 @@ class ManifestRead(_Event, frozen=True, kw_only=True):
     is_head: bool
     version: int
     digest: str | None
+
+
+class ChannelRead(_Event, frozen=True, kw_only=True):
+    """`stable` from a quorum: the result of `get_channel`, or the reply to a change."""
+
+    part_type: str
+    started_at: float
+    version: int
+    head_version: int
+
+
+class PolicyCall(_Event, frozen=True, kw_only=True):
+    """Recorded before the call is sent, and again with the reply's `stable_version`."""
+
+    part_type: str
+    policy: PromotionPolicy
+    stable_version: int | None = None
+
+
+class PromotionCall(_Event, frozen=True, kw_only=True):
+    """Recorded before the call is sent."""
+
+    part_type: str
+    version: int
+
+
+class StableLag(_Event, frozen=True, kw_only=True):
+    """Since `started_at`, the test may have kept `stable` behind the head."""
+
+    part_type: str
+    started_at: float
+
+
+class CoveredDefect(_Event, frozen=True, kw_only=True):
+    """The contribution lets a defect pass that had been registered before."""
+
+    part_type: str
+    contribution_id: str
 
 
 class ListedContribution(msgspec.Struct, frozen=True, array_like=True):
@@ -312,6 +352,11 @@ PartTypeEvent = (
     | ReplicaLoss
     | Refusal
     | ManifestRead
+    | ChannelRead
+    | PolicyCall
+    | PromotionCall
+    | StableLag
+    | CoveredDefect
     | Snapshot
     | Coverage
     | Restore

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, ReviewError, UnavailableError
+from refbank.protocol.channels import Channel, ChannelName, PromotionPolicy
 from refbank.protocol.decision_replies import (
     RejectionReply,
     RetractionReply,
@@ -222,6 +223,7 @@ class RecordingClient(Client):
                 digest=result.digest,
                 vector_ids=pack_array(result.vector_ids),
                 requested_version=options.get("version"),
+                channel=options.get("channel", "latest"),
                 top_count=options.get("top_count"),
                 excluded_ids=None if excluded_ids is None else pack_array(np.ravel(excluded_ids)),
                 without_removed_rows=options.get("without_removed_rows", False),
@@ -246,6 +248,39 @@ class RecordingClient(Client):
             events.ManifestRead(version=version or manifest.version, digest=manifest.digest, **call)
         )
         return manifest
+
+    def _record_channel(self, channel: Channel, started_at: float) -> Channel:
+        if channel.name == "stable":
+            self._record_event(
+                events.ChannelRead(
+                    part_type=channel.part_type,
+                    started_at=started_at,
+                    version=channel.version,
+                    head_version=channel.head_version,
+                )
+            )
+        return channel
+
+    def get_channel(
+        self, part_type: str, channel: ChannelName = "stable", **options: Any
+    ) -> Channel:
+        started_at = time.monotonic()
+        return self._record_channel(super().get_channel(part_type, channel, **options), started_at)
+
+    def set_promotion_policy(
+        self, part_type: str, policy: PromotionPolicy, **options: Any
+    ) -> Channel:
+        self._record_event(call := events.PolicyCall(part_type=part_type, policy=policy))
+        channel = super().set_promotion_policy(part_type, policy, **options)
+        self._record_event(
+            events.PolicyCall(part_type=part_type, policy=policy, stable_version=channel.version)
+        )
+        return self._record_channel(channel, call.recorded_at)
+
+    def promote_version(self, part_type: str, version: int, **options: Any) -> Channel:
+        self._record_event(call := events.PromotionCall(part_type=part_type, version=version))
+        channel = super().promote_version(part_type, version, **options)
+        return self._record_channel(channel, call.recorded_at)
 
     def record_snapshot(self, part_type: str, version: int) -> None:
         """Record the manifest, ledger and rows of `version`, which the checker needs."""

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.testing.history import geometry_checks, version_checks
+from refbank.testing.history.channel_checks import create_stable_timeline
 from refbank.testing.history.events import (
     HeldOutParts,
     ManifestRead,
@@ -110,15 +111,18 @@ def _check_results(history: PartTypeHistory, verdicts: Sequence[Verdict]) -> Ite
 def _check_confirmations(
     history: PartTypeHistory, verdicts: Sequence[Verdict]
 ) -> Iterator[Violation]:
-    """No verdict claims that its version was the head after anyone had seen a later one."""
+    """No verdict claims that its version was its channel's after anyone had seen a later one."""
     reads: list[Score | ManifestRead] = [
         *history.list_events(Score),
         *history.list_events(ManifestRead),
     ]
-    observed = Timeline((read.recorded_at, read.version) for read in reads)
+    timelines = {
+        "latest": Timeline((read.recorded_at, read.version) for read in reads),
+        "stable": create_stable_timeline(history),
+    }
     for verdict in verdicts:
         if verdict.score is not None and (age := verdict.seconds_since_confirmation) is not None:
-            confirmed_at = verdict.started_at - age
+            confirmed_at, observed = verdict.started_at - age, timelines[verdict.score.channel]
             head = observed.get_version_before(confirmed_at - _CONFIRMATION_TRANSIT_SECONDS)
             if head > verdict.score.version:
                 yield Violation(

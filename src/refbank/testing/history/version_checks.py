@@ -46,15 +46,22 @@ def check_immutability(history: PartTypeHistory) -> Iterator[Violation]:
 
 
 def check_monotonicity(history: PartTypeHistory) -> Iterator[Violation]:
-    """A session's scores never go below its floor, nor the head below any observed version."""
+    """A session's scores never go below its floor, nor the head below any observed version.
+
+    Every version raises the floor of `latest`, and only its own unnamed ones that of `stable`.
+    """
     scores = history.list_events(Score)
     events: list[Score | Publication] = [*scores, *history.list_events(Publication)]
     by_session = defaultdict(list)
     for event in events:
-        by_session[event.session].append((event.recorded_at, event.version))
+        by_session[event.session, "latest"].append((event.recorded_at, event.version))
+    for score in scores:
+        if score.channel == "stable":
+            version = score.version if score.requested_version is None else 0
+            by_session[score.session, "stable"].append((score.recorded_at, version))
     floors = {session: Timeline(observations) for session, observations in by_session.items()}
     for score in scores:
-        floor = floors[score.session].get_version_before(score.started_at)
+        floor = floors[score.session, score.channel].get_version_before(score.started_at)
         prefix = f"session={score.session} got version={score.version} at {score.recorded_at:.3f}"
         if score.requested_version is None and score.version < floor:
             yield Violation("P2", f"{prefix}, after version={floor}")

@@ -21,7 +21,9 @@ def read_stable(line, version):
 
 
 def set_manual_policy(line, stable_version):
-    line.record_event(events.PolicyCall, policy="manual", stable_version=stable_version, **PART_TYPE)
+    line.record_event(
+        events.PolicyCall, policy="manual", stable_version=stable_version, **PART_TYPE
+    )
 
 
 def test_a_client_on_the_head_may_score_on_an_older_stable_but_not_go_back_there(line):

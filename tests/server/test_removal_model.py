@@ -4,6 +4,7 @@ The model computes the removed rows from the scenario's own description of each 
 resolver. Every version is compared with it, and so is the end of each of several schedules.
 """
 
+import asyncio
 import contextlib
 import itertools
 import random
@@ -132,6 +133,7 @@ class Schedule:
         self.rng, self.directory, self.create_group = rng, directory, create_group
         self.uploads, self.removals, self.group_count = uploads, removals, 0
         self.acknowledged = set()  # the removals that the current cluster must have
+        self.receipts = set()  # likewise
         self.backup = None
 
     async def start_cluster(self, feature_level):
@@ -164,9 +166,26 @@ class Schedule:
             station_id=upload.station_id, sequence=upload.sequence, skip_review=not is_held
         )
         with self.allow_refusal():
-            await self.node.ingest.submit_contribution(
+            receipt = await self.node.ingest.submit_contribution(
                 query, upload.vectors, origins=upload.origins, was_held=is_held
             )
+            self.receipts.add(receipt)
+
+    async def run_group(self):
+        """Uploads, their resends, holds and removals at once, so that they share transactions."""
+        steps = [self.submit_upload] * 6 + [self.hold_upload, self.add_removal, self.approve_upload]
+        await asyncio.gather(*(step() for step in self.rng.choices(steps, k=10)))
+
+    async def interrupt_group(self):
+        """The callers of a group vanish at some step of it, and its transactions may commit."""
+        earlier_tasks = asyncio.all_tasks()
+        tasks = [asyncio.create_task(self.submit_upload()) for _ in range(6)]
+        await asyncio.wait(tasks, timeout=self.rng.uniform(0, 0.1))
+        for task in tasks:
+            task.cancel()
+        while running := asyncio.all_tasks() - earlier_tasks:
+            await asyncio.wait(running)
+        assert all(task.cancelled() or task.exception() is None for task in tasks)
 
     async def hold_upload(self):
         await self.submit_upload(is_held=True)
@@ -221,6 +240,7 @@ class Schedule:
         }
         listed_ids = [record.receipt.contribution_id for record in records]
         assert len(set(listed_ids)) == len(listed_ids)
+        assert self.receipts <= {record.receipt for record in records}
         listed = [upload for upload in self.uploads if upload.contribution_id in listed_ids]
         assert live_rows == list_expected_rows(listed, self.acknowledged)
         return live_rows
@@ -229,6 +249,7 @@ class Schedule:
         """The metadata store loses the tail, and a node's entry copies bring it back."""
         node = self.nodes[self.rng.randrange(2)]
         await node.coordinator.transact(deletes=[keys.format_tail_prefix("p")])
+        self.receipts.clear()
         await node.archive.reconcile_copies()
         await repeat_removals(node.archive)
         for orphan in node.archive.orphans:
@@ -258,9 +279,9 @@ class Schedule:
             puts[keys.HEADS + "p"] = msgspec.json.encode(head)
         await node.coordinator.write_catalog({}, puts)
         await RemovalSet(node.archive).add_removals(removals)
-        self.acknowledged = set(acknowledged)
+        self.acknowledged, self.receipts = set(acknowledged), set()
 
-    async def run_steps(self):
+    async def run_steps(self, group_weight=0):
         """Return the live rows once every upload and removal has been repeated."""
         await self.start_cluster(self.rng.choice([2, FEATURE_LEVEL_0_6]))
         weights = {
@@ -275,6 +296,9 @@ class Schedule:
             self.take_backup: 1.5,
             self.restore_backup: 1,
         }
+        if group_weight:
+            weights |= {self.run_group: group_weight, self.interrupt_group: group_weight}
+            weights |= {self.submit_upload: 0, self.restore_backup: 3, self.lose_tail: 3}
         for step in self.rng.choices(list(weights), list(weights.values()), k=STEP_COUNT):
             await step()
         await self.upgrade_cluster()
@@ -294,3 +318,11 @@ async def test_any_order_and_repetition_gives_the_same_live_rows(tmp_path, creat
     for index in range(3):
         schedule = Schedule(rng, tmp_path / str(index), create_group, uploads, removals)
         assert await schedule.run_steps() == list_expected_rows(uploads, removals)
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_uploads_in_groups_give_the_same_live_rows(tmp_path, create_group, seed):
+    rng = random.Random(seed)
+    uploads, removals = create_scenario(rng)
+    schedule = Schedule(rng, tmp_path, create_group, uploads, removals)
+    assert await schedule.run_steps(group_weight=4) == list_expected_rows(uploads, removals)

@@ -17,10 +17,12 @@ from refbank.errors import OverloadedError
 
 _SLOT_COUNT = 48  # With fewer, refusals take too much of the event loop.
 _SLOT_SECONDS = 10.0  # An upload that then still waits, as for a commit, stops blocking others.
-_MAX_FIRST_COUNT = 32  # waiting uploads that are their credential's only one
+# Of the waiting uploads that are their credential's only one. More may wait if that is short: a
+# client that waits for long probes the node, on another connection.
+_MIN_FIRST_COUNT, _MAX_WAIT_SECONDS = 32, 0.75
 _MAX_FURTHER_COUNT = 256  # other waiting uploads, which go after those
-_RATE_WINDOW_SECONDS = 5.0
-_MIN_UPLOADS_PER_SECOND = 10.0  # assumed, as at the start of a storm
+_RATE_WINDOW_SECONDS = 2.0
+_MIN_UPLOADS_PER_SECOND = 40.0  # assumed, as at the start of a storm
 _RETURN_RATIO = 2.0  # Refused uploads return this much faster than slots become free.
 _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1.0, 15.0  # The client adds jitter.
 
@@ -34,17 +36,17 @@ class UploadQueue:
         self._release_times: deque[float] = deque()
         self._return_times: list[float] = []  # a heap; of the refused uploads
 
-    def _count_recent_releases(self, now: float) -> int:
+    def _measure_rate(self, now: float) -> float:
+        """Return the slots that become free in a second."""
         while self._release_times and now - self._release_times[0] > _RATE_WINDOW_SECONDS:
             self._release_times.popleft()
-        return len(self._release_times)
+        return max(len(self._release_times) / _RATE_WINDOW_SECONDS, _MIN_UPLOADS_PER_SECOND)
 
     def _schedule_return(self) -> float:
         now = time.monotonic()
         while self._return_times and self._return_times[0] < now:
             heapq.heappop(self._return_times)
-        rate = max(self._count_recent_releases(now) / _RATE_WINDOW_SECONDS, _MIN_UPLOADS_PER_SECOND)
-        seconds = len(self._return_times) / (_RETURN_RATIO * rate)
+        seconds = len(self._return_times) / (_RETURN_RATIO * self._measure_rate(now))
         seconds = min(max(seconds, _MIN_RETRY_SECONDS), _MAX_RETRY_SECONDS)
         heapq.heappush(self._return_times, now + seconds)
         return round(seconds, 2)
@@ -54,7 +56,8 @@ class UploadQueue:
         if credential_id in self._upload_counts:
             is_full = len(self._further_waiters) >= _MAX_FURTHER_COUNT
         else:
-            is_full = len(self._first_waiters) >= _MAX_FIRST_COUNT
+            max_count = _MAX_WAIT_SECONDS * self._measure_rate(time.monotonic())
+            is_full = len(self._first_waiters) >= max(max_count, _MIN_FIRST_COUNT)
         if is_full:
             seconds = self._schedule_return()
             raise OverloadedError(
@@ -63,7 +66,7 @@ class UploadQueue:
             )
 
     def _release_slot(self) -> None:
-        self._count_recent_releases(now := time.monotonic())
+        self._measure_rate(now := time.monotonic())
         self._release_times.append(now)
         while waiters := self._first_waiters or self._further_waiters:
             if not (waiter := waiters.popleft()).cancelled():

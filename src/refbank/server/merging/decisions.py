@@ -6,7 +6,7 @@ These are functions of state and time without I/O. Times are on the deciding nod
 from __future__ import annotations
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -23,6 +23,12 @@ _MAX_COUNTED_FAILURE_COUNT = 10
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_BATCH_SECONDS = 60.0
 
+# Uploads that arrive faster than this, to all part types, outrun the merges of a node.
+_FLOOD_BYTES_PER_SECOND = 12 * 2**20
+_MIN_INFLOW_SECONDS = 1.0
+
+_BUSY_SECONDS = 2.0  # from a commit to the next entry
+_MIN_SAVED_ROUND_SECONDS = 2.0  # A shorter round is not worth delaying acknowledgements.
 _SHORT_ROUND_SECONDS = 5.0
 _MAX_UNLOCKED_ROUND_COUNT = 3
 _MAX_UNLOCKED_SECONDS = 150.0
@@ -73,9 +79,22 @@ class LeaseView:
     late_since: float = math.inf  # when this node first saw that the lease's holder is late
 
 
-def compute_batch_end(pending_bytes: int, first_seen_at: float, changed_at: float) -> float:
-    """Return when to merge: after a pause in the uploads, or a wait that grows with their size."""
+def detect_flood(backlogs: Iterable[tuple[int, float]]) -> bool:
+    """`backlogs` has the bytes and the age of each part type's unpublished uploads."""
+    rates = (size / max(seconds, _MIN_INFLOW_SECONDS) for size, seconds in backlogs)
+    return sum(rates) > _FLOOD_BYTES_PER_SECOND
+
+
+def compute_batch_end(
+    pending_bytes: int, first_seen_at: float, changed_at: float, is_flooded: bool = False
+) -> float:
+    """Return when to merge: after a pause in the uploads, or a wait that grows with their size.
+
+    In a flood, each early version of a busy part type would cost rounds and lock its tail.
+    """
     batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_BATCH_SECONDS)
+    if is_flooded:
+        batch_seconds = _MAX_BATCH_SECONDS
     quiet_seconds = min(batch_seconds / 4, 3.0)
     return min(first_seen_at + batch_seconds, changed_at + quiet_seconds)
 
@@ -128,6 +147,33 @@ class Progress:
     round_started_at: float
     round_count: int = 0  # those that built a draft
     restart_count: int = 0
+
+
+@dataclass(frozen=True)
+class LockedRound:
+    """A round that this node has committed with the tail locked."""
+
+    version: int
+    row_count: int  # that it has merged
+    seconds: float
+    committed_at: float
+
+
+def should_lock_first_round(
+    last: LockedRound | None, head_version: int, row_count: int, first_seen_at: float
+) -> bool:
+    """Return whether uploads are so steady that the commit of an unlocked round would fail.
+
+    Each version then takes one round instead of two. See journal/busy-part-types.md.
+    """
+    if last is None or last.version != head_version:
+        return False
+    # A round has a fixed cost, so its duration grows more slowly than its rows.
+    max_seconds = last.seconds * math.sqrt(max(row_count / max(last.row_count, 1), 1.0))
+    return (
+        first_seen_at - last.committed_at < _BUSY_SECONDS
+        and _MIN_SAVED_ROUND_SECONDS < last.seconds <= max_seconds < _MAX_OPTIONAL_LOCK_SECONDS
+    )
 
 
 def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:

@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
+from weakref import WeakKeyDictionary
 
 from refbank.concurrency import retry_with_backoff
 from refbank.errors import UnavailableError
@@ -34,6 +35,8 @@ from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
 _TRANSACTION_TIMEOUT_SECONDS, _RETRY_DELAY_SECONDS = 30.0, 0.3
+
+_locked_rounds: WeakKeyDictionary[Archive, decisions.LockedRound] = WeakKeyDictionary()  # the last
 
 logger = logging.getLogger(__name__)
 
@@ -131,11 +134,28 @@ class Publication:
         try:
             await builder.load_head()
             self._replicated_digests.update(builder.draft.list_blobs() if builder.draft else ())
+            if self._should_lock_first_round(snapshot):
+                snapshot = await self._read_snapshot(should_lock=True)
             await self._run_rounds(snapshot)
         finally:
             unlocking.cancel()
             # One attempt, so that a compaction that fails a publication cannot fail the next one.
             self._archive.compaction.discard_compaction(builder.compaction)
+
+    def _should_lock_first_round(self, snapshot: TransactionResult) -> bool:
+        last, work = _locked_rounds.pop(self._archive, None), self._view.work
+        if last is None or work is None:
+            return False
+        tail = Tail.decode(snapshot.records, self._name)
+        return not tail.list_removals() and decisions.should_lock_first_round(
+            last, self._builder.head_version, tail.row_count, work.first_seen_at
+        )
+
+    def _record_locked_round(self, row_count: int) -> None:
+        now = time.monotonic()
+        _locked_rounds[self._archive] = decisions.LockedRound(
+            self._builder.version, row_count, now - self._progress.round_started_at, now
+        )
 
     async def _unlock_slow_rounds(self) -> None:
         """This covers the replication too, whose duration no estimate includes."""
@@ -149,6 +169,7 @@ class Publication:
     async def _run_rounds(self, snapshot: TransactionResult) -> None:
         while True:
             self._progress = progress = replace(self._progress, round_started_at=time.monotonic())
+            merged_count, is_locked = self._builder.merged.row_count, self.lease.is_tail_locked
             if (draft := await self._run_round(snapshot)) is None:
                 self._progress = replace(progress, restart_count=progress.restart_count + 1)
                 should_lock = False
@@ -159,6 +180,8 @@ class Publication:
                 if decisions.should_distribute(draft.row_count, unmerged.row_count):
                     reset_keys = await self._distribute_draft(draft)
                     if await self._commit_draft(draft, snapshot, reset_keys):
+                        if is_locked:
+                            self._record_locked_round(self._builder.merged.row_count - merged_count)
                         return
                     unmerged = await self._read_unmerged()
                 self._progress = progress = replace(progress, round_count=progress.round_count + 1)

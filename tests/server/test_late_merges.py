@@ -52,7 +52,7 @@ def run_schedulers(nodes, monkeypatch):
         node.workers.is_full, node.workers.supervisors = False, {}
         node.merges = MergeScheduler(
             node.create_services(),
-            SimpleNamespace(open_archive=AsyncMock(return_value=node.archive)),
+            SimpleNamespace(open_archive=AsyncMock(return_value=node.archive), appended=Signal()),
             Backlog(node.coordinator, 1),
             SimpleNamespace(watch_merge_step=lambda step: step),
             SimpleNamespace(may_publish=True),

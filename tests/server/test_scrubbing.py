@@ -1,5 +1,6 @@
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -23,7 +24,7 @@ def test_scrubbing_reports_a_corrupt_blob_but_no_collected_one(
 
     monkeypatch.setattr(blobs, "read_chunks", change_and_read)
     monkeypatch.setattr(archives, "_SCRUB_IDLE_RATIO", 0)
-    scrubber = archives.Archives(tmp_path, None, None)
+    scrubber = archives.Archives(tmp_path, Mock(), None)
     scrubber.list_opened = lambda: [SimpleNamespace(name="a", store=SimpleNamespace(blobs=blobs))]
     asyncio.run(scrubber.scrub_blobs())
     expected = [] if is_collected else [f"blob {digest} of part_type=a was corrupt"]

@@ -82,6 +82,7 @@ class SimulatedCluster:
             "loaded": host.list_loaded_shards(),
             "shard_limits": host.shard_limits,
             "late_merges": {},
+            "upload_space_bytes": None,
             "loading": host.count_loading_shards(),
         }
         fields = {

@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
@@ -81,19 +80,18 @@ class ChangeSet:
         return names
 
 
-class CostLimit:
-    """Spaces the runs of a pass over all part types, so that it takes a bounded share of time."""
+class Sweep:
+    """Takes a bounded number of names at a time, in turn, so that its cost is constant."""
 
-    def __init__(self, max_share: float, max_pause_seconds: float = math.inf) -> None:
-        self._max_share, self._max_pause_seconds = max_share, max_pause_seconds
-        self._due_at = -math.inf
+    def __init__(self, count: int) -> None:
+        self._count, self._remaining = count, list[str]()
 
-    @property
-    def remaining_seconds(self) -> float:
-        return max(self._due_at - time.monotonic(), 0.0)
-
-    def record_run(self, seconds: float) -> None:
-        self._due_at = time.monotonic() + min(seconds / self._max_share, self._max_pause_seconds)
+    def take_names(self, names: Iterable[str]) -> list[str]:
+        """`names` is read at the start of each round, so a result may have a deleted name."""
+        self._remaining = self._remaining or list(names)[::-1]
+        taken = self._remaining[-self._count :]
+        del self._remaining[-self._count :]
+        return taken[::-1]
 
 
 async def run_periodically(

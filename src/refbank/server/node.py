@@ -20,6 +20,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
+from refbank.server.archive.maintenance import MAINTENANCE_SECONDS, ArchiveMaintenance
 from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.channels.candidates import Candidates
 from refbank.server.channels.promoter import REVIEW_INTERVAL_SECONDS, Promoter
@@ -136,6 +137,7 @@ class Node:
         self.archives = Archives(
             config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self._downloader
         )
+        self._maintenance = ArchiveMaintenance(self.catalog, self.archives)
         decisions = LostDecisions(config, self.coordinator, self.archives)
         self.archives.is_collection_suspended = decisions.may_need_held_blobs
         self.rejoin = (
@@ -353,11 +355,12 @@ class Node:
             run_periodically(self.head_feed.announce_heads, 60.0, changed),
             run_periodically(self.removed_rows.update_lists, 0.5, changed),
             run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
-            run_periodically(self.host.update_shards, 1.0, changed),
+            run_periodically(self.host.update_shards, 1.0),
+            run_periodically(self.host.follow_changes, 60.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self._downloader.stop_idle_workers, 60.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
-            run_periodically(self.archives.delete_directories, 5.0, changed),
+            run_periodically(self.archives.delete_directories, 5.0, changed, 0.5),
         ]
         if self.rejoin is not None:
             reports = self.station_reports.replica_reports
@@ -369,8 +372,11 @@ class Node:
                 run_periodically(self._announcer.announce_members, ANNOUNCEMENT_INTERVAL_SECONDS),
                 run_periodically(self._announcer.announce_removals, 3.0),
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),
-                run_periodically(self.merges.start_merges, POLL_INTERVAL_SECONDS),
-                run_periodically(self.archives.maintain_archives, 2.0, changed),
+                run_periodically(
+                    self.merges.start_merges, POLL_INTERVAL_SECONDS, self.archives.appended
+                ),
+                run_periodically(self._maintenance.follow_changes, 60.0, changed),
+                run_periodically(self._maintenance.start_due_maintenance, MAINTENANCE_SECONDS),
                 run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self._orphan_marker.update_marker, 1.0),

@@ -35,6 +35,9 @@ class ReplicaReports:
         self._lock = asyncio.Lock()
         self.changed = Signal()  # A station has started or stopped scoring on its replica.
 
+    def list_part_type_ids(self) -> list[str]:
+        return list(self._reports)
+
     def list_reports(self, part_type_id: str) -> list[ReceivedReport]:
         return list(self._reports.get(part_type_id, {}).values())
 

@@ -43,7 +43,9 @@ _REPORT_TIMEOUT_SECONDS = 2.0
 _MIN_DEMAND_CHANGE_CORES = 0.2
 _MIN_RATE_CHANGE = 5.0  # parts per second
 _MAX_REPORTS_PER_SECOND = 10.0  # bounds the gathering node's traffic in a large cluster
+_DEMAND_BATCH_SIZE = 100  # records in one transaction
 _DEMAND_DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
+_EMPTY_TAIL = Tail()
 
 
 class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,6 +64,16 @@ def measure_processes() -> tuple[float, int]:
             cpu_seconds += sum(process.cpu_times()[:4])  # with children that have exited
             resident_bytes += process.memory_info().rss
     return cpu_seconds, resident_bytes
+
+
+def _group_by_part_type(records: Mapping[str, Record]) -> dict[str, dict[str, Record]]:
+    """Return the records of tails and held uploads."""
+    groups: defaultdict[str, dict[str, Record]] = defaultdict(dict)
+    for prefix in (keys.TAILS, keys.HELD_UPLOADS):
+        for key, record in records.items():
+            if key.startswith(prefix):
+                groups[key.removeprefix(prefix).partition("/")[0]][key] = record
+    return groups
 
 
 class _DemandFilter:
@@ -147,18 +159,11 @@ class Reporter:
         """Return the records of tails and held uploads from a quorum, or None without one."""
         try:
             async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS * 2):
-                result = await self._coordinator.transact(
-                    reads=[
-                        keys.CATALOG,
-                        keys.TAILS,
-                        keys.HELD_UPLOADS,
-                        keys.ORPHAN_MARKERS,
-                        keys.BACKUP,
-                    ]
+                result = await self._coordinator.read_with_catalog(
+                    [keys.EPOCH, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS, keys.BACKUP]
                 )
         except (UnavailableError, TimeoutError):
             return None
-        self._catalog.apply_snapshot(result.records)
         return result.records
 
     async def create_status(self, *, with_stations: bool = True) -> ClusterStatus:
@@ -180,13 +185,26 @@ class Reporter:
                     can_write=state is None or state.can_write,
                 )
             )
-        part_types = []
+        loaded_shards: defaultdict[str, list[int]] = defaultdict(list)
+        loads_by_name: defaultdict[str, list[ScoringLoad]] = defaultdict(list)
+        stations: defaultdict[str, list[OpenStation]] = defaultdict(list)
+        for node, report in zip(nodes, reports.values(), strict=True):
+            for name, shards in node.loaded_shards.items():
+                loaded_shards[name] += shards
+            for name, load in report.loads.items():
+                loads_by_name[name].append(load)
+            for name in report.stations.keys() & self._catalog.part_types.keys():
+                if self._catalog.part_types[name].group == node.member.group:
+                    stations[name] += report.stations[name]
+        part_types, unpublished = [], _group_by_part_type(records or {})
         for name, part_type in sorted(self._catalog.part_types.items()):
             head = self._catalog.heads.get(name)
-            tail = None if records is None else Tail.decode(records, name)
-            held = decode_held_entries(records or {}, name)
-            loads = [report.loads[name] for report in reports.values() if name in report.loads]
-            counts = Counter(shard for node in nodes for shard in node.loaded_shards.get(name, ()))
+            tail = None if records is None else _EMPTY_TAIL
+            held = []
+            if own_records := unpublished.get(name):
+                tail, held = Tail.decode(own_records, name), decode_held_entries(own_records, name)
+            loads = loads_by_name.get(name, [])
+            counts = Counter(loaded_shards.get(name, ()))
             part_types.append(
                 PartTypeStatus(
                     part_type=part_type,
@@ -202,11 +220,7 @@ class Reporter:
                     held_count=None if records is None else len(held),
                     deferred_retraction_count=head.deferred_retraction_count if head else 0,
                     oldest_held_at=held[0].review.held_at if held else None,
-                    stations=tuple(
-                        station
-                        for member in self._catalog.list_group(part_type.group)
-                        for station in reports.get(member, NodeReport()).stations.get(name, ())
-                    ),
+                    stations=tuple(stations.get(name, ())),
                 )
             )
         status = ClusterStatus(
@@ -237,5 +251,9 @@ class Reporter:
         puts = self._core_filter.encode_changes(self._catalog.demands, cores, now)
         puts |= self._rate_filter.encode_changes(self._catalog.rates, rates, now)
         if puts:
-            await self._coordinator.write_catalog({}, dict(list(puts.items())[:64]))
+            items = list(puts.items())
+            for start in range(0, len(items), _DEMAND_BATCH_SIZE):
+                await self._coordinator.write_catalog(
+                    {}, dict(items[start : start + _DEMAND_BATCH_SIZE])
+                )
         await asyncio.sleep(sum(member.scoring for member in reports) / _MAX_REPORTS_PER_SECOND)

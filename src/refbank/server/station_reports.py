@@ -12,7 +12,7 @@ import contextlib
 import functools
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -27,6 +27,7 @@ from refbank.protocol.stations import (
     StationReport,
 )
 from refbank.server.archive.archives import Archives
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.replica_reports import REPLICA_EXPIRY_SECONDS, ReplicaReports, has_replica
@@ -37,6 +38,7 @@ from refbank.server.station_problems import (
 )
 
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
+REPLICA_REPORTS_PATH = "/internal/replica-reports"
 COPY_INTERVAL_SECONDS = 10.0  # of `ReplicaReports`: to the disk, and from the group's other nodes
 REPLICA_REPORTS_PARAMETER = "replica_reports_of"  # a part type ID
 PEER_TIME_PARAMETER = "peer_time"  # the clock of the node that asks for those reports
@@ -163,24 +165,39 @@ class StationReports:
     def _list_stored_part_types(self) -> list[PartType]:
         return [p for p in self._catalog.part_types.values() if p.group == self._peers.member.group]
 
+    def _add_copies(self, part_type_id: str, reports: Iterable[ReceivedReport]) -> None:
+        name = self._catalog.names_by_id.get(part_type_id)
+        for received in reports if name and self._archives.is_stored(name) else ():
+            self.replica_reports.add_report(part_type_id, received, is_copy=True)
+            self.get_table(self._catalog.names_by_id[part_type_id]).restore_report(
+                received, time.time()
+            )
+
     async def _copy_from_member(self, member: Member) -> None:
-        for part_type in self._list_stored_part_types():
-            name, part_type_id = part_type.name, part_type.part_type_id
+        async def request_copies(path: str, query: Mapping[str, str]) -> bytes:
+            return await self._peers.call_peer(
+                member,
+                "GET",
+                path,
+                query={**query, PEER_TIME_PARAMETER: time.time()},
+                timeout_seconds=COPY_INTERVAL_SECONDS,
+            )
+
+        if self._catalog.feature_level >= FEATURE_LEVEL_0_6:
             with contextlib.suppress(RefbankError):
-                body = await self._peers.call_peer(
-                    member,
-                    "GET",
-                    f"/internal/part-types/{name}/station-reports",
-                    query={
-                        REPLICA_REPORTS_PARAMETER: part_type_id,
-                        PEER_TIME_PARAMETER: time.time(),
-                    },
-                    timeout_seconds=COPY_INTERVAL_SECONDS,
-                )
-                if self._catalog.part_types.get(name) == part_type:
-                    for received in msgspec.json.decode(body, type=list[ReceivedReport]):
-                        self.replica_reports.add_report(part_type_id, received, is_copy=True)
-                        self.get_table(name).restore_report(received, time.time())
+                body = await request_copies(REPLICA_REPORTS_PATH, {})
+                for item in msgspec.json.decode(body, type=dict[str, list[ReceivedReport]]).items():
+                    self._add_copies(*item)
+                    await asyncio.sleep(0)
+            return
+        for part_type in self._list_stored_part_types():
+            path, key = (
+                f"/internal/part-types/{part_type.name}/station-reports",
+                part_type.part_type_id,
+            )
+            with contextlib.suppress(RefbankError):
+                body = await request_copies(path, {REPLICA_REPORTS_PARAMETER: key})
+                self._add_copies(key, msgspec.json.decode(body, type=list[ReceivedReport]))
 
     async def copy_replica_reports(self) -> None:
         """Merge those of the storage group's other nodes, since any may become the collector."""
@@ -215,7 +232,10 @@ class StationReports:
     def _list_collected_names(self) -> list[str]:
         """A former collector's reports are outdated, so only the current one lists them."""
         names = self._tables.keys() & self._catalog.part_types.keys()
-        names |= {part_type.name for part_type in self._list_stored_part_types()}
+        stored_ids = self._catalog.names_by_id.keys() & self.replica_reports.list_part_type_ids()
+        names.update(
+            filter(self._archives.is_stored, map(self._catalog.names_by_id.__getitem__, stored_ids))
+        )
         return [name for name in names if self.is_collector(name)]
 
     def _list_collected(self, now: float) -> Iterator[tuple[str, ReceivedReport, int]]:

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import asyncio
 import math
 import time
 from collections import Counter
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,13 +15,16 @@ from refbank.errors import UnavailableError
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import log_failure
-from refbank.server.ledger.tail import Tail
-from refbank.storage.metadata import Record
+from refbank.server.ledger.tail import ENTRY_DECODER, Entry, Tail
+from refbank.storage.metadata import RecentKeys, Record
 from refbank.timers import scale_timer
 
 POLL_INTERVAL_SECONDS = scale_timer(0.5)
 _IDLE_POLLS_PER_SECOND = 20.0  # of all storage nodes without pending work together
 _MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheaper
+_TAIL_BATCH_SIZE = 32  # tails in one read
+_MAX_REREAD_ENTRY_COUNT = 64  # Of a longer tail, only the new entries are read.
+_SCANNED_ENTRIES_PER_SECOND = 1500  # by the store, which must find those
 
 
 @dataclass
@@ -34,6 +39,8 @@ class PendingWork:
     tail: Tail = field(default_factory=Tail)
     tail_revision: int = 0
     tail_read_at: float = 0.0
+    entries: dict[str, Entry] = field(default_factory=dict)  # of `tail`, by key
+    entry_revisions: tuple[int, int] = (0, 0)  # of the head and of the last entry, when read
     retry_seconds: float = 0.0  # the delay after this node's last failed merge
     retry_at: float = 0.0
     failure_count: int = 0  # of this node's merges
@@ -46,6 +53,32 @@ class PendingWork:
     def merger_id(self) -> str | None:
         return self.lease.value.decode().partition("/")[0] if self.lease else None
 
+    def list_tail_reads(self, name: str) -> list[str]:
+        prefix, is_long = (
+            keys.format_entry_prefix(name),
+            len(self.entries) > _MAX_REREAD_ENTRY_COUNT,
+        )
+        reads = RecentKeys.create(prefix, self.entry_revisions[1] + 1) if is_long else prefix
+        return [reads, keys.HEADS + name]
+
+    def update_tail(self, name: str, records: Mapping[str, Record]) -> bool:
+        """Return False if `records`, from `list_tail_reads`, must be read again after a commit."""
+        head, prefix = records.get(keys.HEADS + name), keys.format_entry_prefix(name)
+        head_revision, last_revision = head.revision if head else 0, self.entry_revisions[1]
+        new = sorted((r.revision, r.value, k) for k, r in records.items() if k.startswith(prefix))
+        decoded = {key: ENTRY_DECODER.decode(value) for _, value, key in new}
+        if len(self.entries) <= _MAX_REREAD_ENTRY_COUNT:
+            self.entries = {}
+        elif head_revision != self.entry_revisions[0]:
+            self.entries = {}
+            return False
+        for key, entry in decoded.items():
+            self.entries.pop(key, None)
+            self.entries[key] = entry
+        self.entry_revisions = head_revision, new[-1][0] if new else last_revision
+        self.tail = Tail.create(list(self.entries.values()))
+        return True
+
 
 class PendingPoller:
     def __init__(self, coordinator: Coordinator) -> None:
@@ -53,26 +86,50 @@ class PendingPoller:
         self.pending: dict[str, PendingWork] = {}
         self.waiting_counts: Counter[str] = Counter()  # of the uploads that wait for a sample
         self._idle_poll_due_at = 0.0
+        self._names: set[str] = set()  # of the group's part types among `_part_types`
+        self._part_types: object = None
 
     def expect_work(self) -> None:
         """Do not skip the next poll, although no work is pending."""
         self._idle_poll_due_at = 0.0
 
-    async def poll_backlog(self) -> None:
+    def _list_polled_keys(self) -> list[str]:
+        if (part_types := self._catalog.part_types) is not self._part_types:
+            group, self._part_types = self._coordinator.peers.member.group, part_types
+            self._names = {name for name, item in part_types.items() if item.group == group}
+        prefixes = [keys.PENDING, keys.LEASES]
+        if len(self._names) > _MAX_POLLED_PART_TYPE_COUNT:
+            return prefixes
+        return [prefix + name for prefix in prefixes for name in self._names]
+
+    async def _read_tails(self, works: Sequence[tuple[str, PendingWork]]) -> None:
+        try:
+            reads = [key for name, work in works for key in work.list_tail_reads(name)]
+            records = (await self._coordinator.store.read_cached(reads)).records
+            for name, work in works:
+                if work.tail_revision != work.revision and work.update_tail(name, records):
+                    work.tail_revision, work.tail_read_at = work.revision, time.monotonic()
+        except (UnavailableError, msgspec.DecodeError) as error:  # The others still merge.
+            if len(works) == 1:
+                log_failure(f"reading the tail of {works[0][0]}", error)
+            else:
+                await asyncio.gather(*(self._read_tails([item]) for item in works))
+
+    async def poll_backlog(self, *, expects_entry: bool = False) -> None:
+        """With `expects_entry`, one has just been committed, which a cached read may still lack."""
         store, now, own = self._coordinator.store, time.monotonic(), self._coordinator.peers.member
-        if not self.pending and now < self._idle_poll_due_at:
+        if not (self.pending or expects_entry) and now < self._idle_poll_due_at:
             return
         storage_count = sum(member.group is not None for member in self._catalog.list_members())
         self._idle_poll_due_at = now + storage_count / _IDLE_POLLS_PER_SECOND
-        names = [name for name, p in self._catalog.part_types.items() if p.group == own.group]
-        polled_keys = [keys.PENDING, keys.LEASES]
-        if len(names) <= _MAX_POLLED_PART_TYPE_COUNT:
-            polled_keys = [prefix + name for prefix in polled_keys for name in names]
-        result = await store.read_cached([keys.CATALOG_CHANGED, *polled_keys])
+        reads = [keys.CATALOG_CHANGED, *self._list_polled_keys()]
+        is_first = expects_entry and not self.pending
+        result = await (store.transact(reads=reads) if is_first else store.read_cached(reads))
         if own.voting:  # Heartbeats carry the catalog to the other nodes.
             await self._coordinator.poll_catalog(result.get_revision(keys.CATALOG_CHANGED))
-        pending = {}
-        for name in names:
+        pending, outdated = {}, []
+        names = (key.removeprefix(keys.PENDING) for key in result.records)
+        for name in self._names.intersection(names):
             if not (revision := result.get_revision(keys.PENDING + name)):
                 continue
             head, work = self._catalog.heads.get(name), self.pending.get(name)
@@ -83,18 +140,15 @@ class PendingPoller:
                 work.revision, work.changed_at = revision, now
             if work.lease != (lease := result.records.get(keys.LEASES + name)):
                 work.lease, work.lease_changed_at = lease, now
-            # A long tail is reread less often, so that the cost stays linear in its length.
-            is_due = now - work.tail_read_at > len(work.tail.contributions) / 300
+            is_due = now - work.tail_read_at > len(work.entries) / _SCANNED_ENTRIES_PER_SECOND
             if work.tail_revision != revision and is_due:
-                try:
-                    records = (await store.read_cached([keys.format_entry_prefix(name)])).records
-                    work.tail = Tail.decode(records, name)
-                    work.tail_revision, work.tail_read_at = revision, now
-                except (UnavailableError, msgspec.DecodeError) as error:  # The others still merge.
-                    log_failure(f"reading the tail of {name}", error)
-            if work.tail_revision == revision and not work.tail.contributions:
-                # Removals and resizes yield to an upload, however long they have run.
-                work.waiting_since = now
+                outdated.append((name, work))
             work.has_interrupted_removals = bool(head and head.has_interrupted_removals)
             pending[name] = work
+        for start in range(0, len(outdated), _TAIL_BATCH_SIZE):
+            await self._read_tails(outdated[start : start + _TAIL_BATCH_SIZE])
+        for work in pending.values():
+            if work.tail_revision == work.revision and not work.tail.contributions:
+                # Removals and resizes yield to an upload, however long they have run.
+                work.waiting_since = now
         self.pending = pending

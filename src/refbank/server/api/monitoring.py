@@ -56,24 +56,27 @@ class MonitoringApi:
             if part_type.group == node.peers.member.group and part_type.part_type_id in stores
         ]
 
-    async def _list_stored_stations(self) -> dict[str, list[StationStatus]]:
-        stations = {}
-        for part_type, store in self._list_opened_stores():
-            if not part_type.is_retired:
-                with contextlib.suppress(OSError):  # The disk's own metrics must still be exported.
-                    stations[part_type.name] = await asyncio.to_thread(store.history.list_stations)
-        return stations
+    async def _read_station_metrics(
+        self,
+    ) -> tuple[dict[str, list[StationStatus]], dict[str, dict[str, float]]]:
+        """Return the stations and their shares of the bank, by part type."""
+        stores = self._list_opened_stores()
+        for part_type, store in stores:
+            if part_type.name not in self._bank_shares:
+                self._bank_shares[part_type.name] = BankShares(store)
+        readers = {part_type.name: self._bank_shares[part_type.name] for part_type, _ in stores}
 
-    async def _read_bank_shares(self) -> dict[str, dict[str, float]]:
-        shares = {}
-        readers = {
-            part_type.name: self._bank_shares.setdefault(part_type.name, BankShares(store))
-            for part_type, store in self._list_opened_stores()
-        }
-        for name, reader in readers.items():
-            with contextlib.suppress(MissingBlobError, OSError):  # A scrape waits for no repair.
-                shares[name] = await asyncio.to_thread(reader.read_shares)
-        return shares
+        def read_stores() -> tuple[dict[str, list[StationStatus]], dict[str, dict[str, float]]]:
+            stations, shares = {}, {}
+            for part_type, store in stores:
+                if not part_type.is_retired:
+                    with contextlib.suppress(OSError):  # The disk's metrics must still be exported.
+                        stations[part_type.name] = store.history.list_stations()
+                with contextlib.suppress(MissingBlobError, OSError):  # It waits for no repair.
+                    shares[part_type.name] = readers[part_type.name].read_shares()
+            return stations, shares
+
+        return await asyncio.to_thread(read_stores)
 
     async def get_metrics(self, _: web.Request) -> web.Response:
         node = self._node
@@ -81,11 +84,12 @@ class MonitoringApi:
         is_voter = node.peers.member in node.catalog.list_voters()
         status = await node.reporter.create_status(with_stations=False) if is_voter else None
         disk = shutil.disk_usage(node.config.data_directory)
+        stations, bank_shares = await self._read_station_metrics()
         metrics = NodeMetrics(
             status=status,
-            stations=await self._list_stored_stations(),
+            stations=stations,
             open_stations=node.station_reports.list_open_stations(),
-            bank_shares=await self._read_bank_shares(),
+            bank_shares=bank_shares,
             certificate_expiry_times=self._certificate_expiry_times,
             can_write=node.disk.can_write,
             disk_free_ratio=disk.free / disk.total,

@@ -42,7 +42,11 @@ from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYT
 from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.node import Node
-from refbank.server.station_reports import PEER_TIME_PARAMETER, REPLICA_REPORTS_PARAMETER
+from refbank.server.station_reports import (
+    PEER_TIME_PARAMETER,
+    REPLICA_REPORTS_PARAMETER,
+    REPLICA_REPORTS_PATH,
+)
 
 _REPORTS_PER_ITERATION = 16  # of the event loop
 
@@ -111,6 +115,7 @@ class StationApi:
                 "any",
                 MAX_REPORT_BYTES,
             ),
+            Endpoint("GET", REPLICA_REPORTS_PATH, self.export_replica_reports, NODES),
             Endpoint("POST", BATCH_PATH, self.collect_batch, NODES),
             Endpoint("GET", reports, self.list_station_reports, READERS, "group"),
             Endpoint("PUT", internal + "/{station_id}", self.collect_report, NODES),
@@ -238,6 +243,15 @@ class StationApi:
         report = await read_message(request, StationReport, MAX_REPORT_BYTES)
         table = self._reports.get_table(await self._find_part_type_name(request))
         return create_json_response(table.add_report(_get_station_id(request), report, time.time()))
+
+    async def export_replica_reports(self, request: web.Request) -> web.Response:
+        reports, peer_time = (
+            self._reports.replica_reports,
+            float(request.query[PEER_TIME_PARAMETER]),
+        )
+        return create_json_response(
+            {key: reports.export_reports(key, peer_time) for key in reports.list_part_type_ids()}
+        )
 
     async def list_collected_reports(self, request: web.Request) -> web.Response:
         if part_type_id := request.query.get(REPLICA_REPORTS_PARAMETER):

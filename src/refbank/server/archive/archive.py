@@ -8,7 +8,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
 
@@ -88,6 +88,7 @@ class Archive:
         self.is_layout_being_written = False  # Collection then waits; see server/channels.
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
         self.version_changed = Signal()
+        self.notify_append: Callable[[], object] = lambda: None  # of an entry to the tail
         self._catch_up_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0
@@ -123,6 +124,8 @@ class Archive:
         """
         if (request.part_type_id or self.name) != self.part_type_id:
             raise UnavailableError(f"this node stores part_type_id={self.part_type_id!r}")
+        if request.entries:
+            self.notify_append()
         await self.collector.protect_blobs(request.digests, request.head_version)
         needs_space = request.is_upload and request.source_id != self._peers.member.node_id
         write = DiskWrite(self.store.blobs, self.copies, request, content, needs_space)
@@ -507,11 +510,20 @@ class Archive:
                 conditions = {head_key: snapshot.get_revision(head_key), pending_key: 0}
                 await self.coordinator.transact(conditions=conditions, puts={pending_key: b"1"})
 
+    @property
+    def is_full_repair_due(self) -> bool:
+        return self.has_lost_blobs or time.monotonic() >= self._full_repair_due_at
+
+    @property
+    def needs_maintenance(self) -> bool:
+        """A change of the head needs it too."""
+        return self.is_full_repair_due or self._repaired_version < self.version
+
     async def maintain_archive(self) -> None:
         head = self._catalog.heads.get(self.name)
         await self.catch_up(head)
-        is_due = self.has_lost_blobs or time.monotonic() >= self._full_repair_due_at
-        if is_due or self._repaired_version < self.version:
+        is_due = self.is_full_repair_due
+        if self.needs_maintenance:
             # Collection comes first: it may free the space that the repair needs.
             if is_due or self.collector.is_due:
                 await self.collect_garbage()

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import functools
 import logging
 import time
 from collections.abc import Callable, Iterator
@@ -22,10 +21,13 @@ from refbank.server.archive.store_requests import StoreBatches
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
-from refbank.server.concurrency import SingleFlight, start_background_task
+from refbank.server.concurrency import Signal, SingleFlight, start_background_task
 from refbank.server.ledger.tail import Entry
+from refbank.system.files import list_directory
 
 _SCRUB_IDLE_RATIO = 10
+# After each archive, for each of the node's archives: many small ones cost CPU time, not reads.
+_SCRUB_PAUSE_SECONDS, _MAX_SCRUB_PAUSE_SECONDS = 0.001, 0.3
 _MAX_SCRUB_IDLE_SECONDS = 24 * 3600.0
 _MAX_VERIFICATION_AGE_SECONDS = 60.0
 # A lost ID that equals a name gets this suffix as an archive's name, while a part type with another
@@ -38,9 +40,11 @@ logger = logging.getLogger(__name__)
 class Archives:
     def __init__(self, directory: Path, coordinator: Coordinator, downloader: Downloader) -> None:
         self._directory, self._coordinator, self._downloader = directory, coordinator, downloader
+        self._catalog = coordinator.catalog
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
         self._batches = StoreBatches(coordinator)
-        self._openings, self._maintenance = SingleFlight(), SingleFlight()
+        self._openings = SingleFlight()
+        self.appended = Signal()  # An entry has been added to a tail of this node's group.
         self._scrubbing_errors: list[str] = []  # of the last pass
         self._verification: asyncio.Task[None] | None = None
         self._verification_ended_at = 0.0
@@ -53,16 +57,13 @@ class Archives:
         while True:
             part_type_id = (await self._coordinator.find_part_type(name)).part_type_id
             archive = await self.open_directory(part_type_id)
-            if archive.name == name and self._get_names().get(part_type_id) == name:
+            if archive.name == name == self._catalog.names_by_id.get(part_type_id):
                 return archive
-
-    def _get_names(self) -> dict[str, str]:
-        return {p.part_type_id: name for name, p in self._coordinator.catalog.part_types.items()}
 
     async def open_directory(self, part_type_id: str) -> Archive:
         """Return the archive of `part_type_id`. If the catalog lacks it, the ID is its name."""
-        name = self._get_names().get(part_type_id, part_type_id)
-        if part_type_id not in self._get_names() and name in self._coordinator.catalog.part_types:
+        name = self._catalog.names_by_id.get(part_type_id, part_type_id)
+        if part_type_id not in self._catalog.names_by_id and name in self._catalog.part_types:
             name += SHADOWED_ID_SUFFIX
 
         def create_store() -> PartTypeStore:
@@ -77,6 +78,7 @@ class Archives:
                 name, store, coordinator, self._downloader, part_type_id, self._batches
             )
             archive.collector.is_suspended = self.is_collection_suspended
+            archive.notify_append = self.appended.notify
             self._archives[part_type_id] = archive
 
         while (archive := self._archives.get(part_type_id)) is None or archive.name != name:
@@ -84,18 +86,23 @@ class Archives:
             await asyncio.shield(self._openings.start_task(key, create_archive))
         return archive
 
+    def get_opened(self, name: str) -> Archive | None:
+        part_type = self._catalog.part_types.get(name)
+        archive = self._archives.get(part_type.part_type_id) if part_type else None
+        return archive if archive is not None and archive.name == name else None
+
     def list_opened(self) -> list[Archive]:
         tombstones = self._coordinator.catalog.tombstones
         return [archive for key, archive in self._archives.items() if key not in tombstones]
 
     def list_cached_names(self) -> list[str]:
         """Return the part types of other groups of which this node has only recomputable files."""
-        stored_names, epoch = set(self.list_stored_names()), self._coordinator.catalog.position[0]
+        group, epoch = self._coordinator.peers.member.group, self._catalog.position[0]
         return [
             name
-            for part_type_id, name in self._get_names().items()
-            if name not in stored_names
-            and (directory := self._directory / part_type_id).exists()
+            for name, part_type in self._catalog.part_types.items()
+            if part_type.group != group
+            and (directory := self._directory / part_type.part_type_id).exists()
             # An archive of an earlier epoch may have lost versions, whose entries have no copies.
             and EntryCopies(directory).read_epoch() in (None, epoch)
             and not EntryCopies(directory).list_entries()
@@ -106,13 +113,14 @@ class Archives:
 
         A recovery has lost their part types, which may since have been created in another group.
         """
-        ids = {path.parent.name for path in self._directory.glob("*/blobs")}
-        ids -= self._coordinator.catalog.tombstones.keys()
-        names, maintained = (
-            self._get_names(),
-            {*self.list_stored_names(), *self.list_cached_names()},
-        )
-        return sorted(key for key in ids if names.get(key) not in maintained)
+        names = self._catalog.names_by_id
+        ids = {
+            path.name for path in list_directory(self._directory)
+        } - self._catalog.tombstones.keys()
+        ids = {key for key in ids if key not in names or not self.is_stored(names[key])}
+        cached_names = set(self.list_cached_names()) if ids else set()
+        ids = {key for key in ids if names.get(key) not in cached_names}
+        return sorted(key for key in ids if (self._directory / key / "blobs").exists())
 
     def open_retained_orphans(self, part_type_id: str) -> RetainedOrphans:
         is_storage_node = self._coordinator.peers.member.group is not None
@@ -132,7 +140,8 @@ class Archives:
             tombstones = dict(catalog.tombstones)
             for part_type_id in tombstones:
                 self._archives.pop(part_type_id, None)
-            for path in await asyncio.to_thread(list, self._directory.glob("*")):
+            paths = [self._directory / part_type_id for part_type_id in tombstones]
+            for path in await asyncio.to_thread(list, filter(Path.exists, paths)):
                 if tombstone := tombstones.get(path.name):
                     with contextlib.suppress(OSError):  # A full disk may need the deletion.
                         await catalog.save_catalog()
@@ -140,6 +149,10 @@ class Archives:
                     if orphans := await asyncio.to_thread(delete_files, tombstone):
                         retained[path.name] = orphans
             self.retained_orphans = retained
+
+    def is_stored(self, name: str) -> bool:
+        part_type = self._catalog.part_types.get(name)
+        return part_type is not None and part_type.group == self._coordinator.peers.member.group
 
     def list_stored_names(self) -> list[str]:
         """Return the part types of this node's storage group."""
@@ -180,18 +193,6 @@ class Archives:
             with contextlib.suppress(NotFoundError):  # It has been deleted meanwhile.
                 await (await self.open_archive(name)).repair_blobs(is_complete=True)
 
-    async def maintain_archives(self) -> None:
-        async def maintain_archive(name: str) -> None:
-            try:
-                await (await self.open_archive(name)).maintain_archive()
-            except Exception:
-                await asyncio.sleep(2.0)
-                raise
-
-        for name in self.list_stored_names():
-            maintain = functools.partial(maintain_archive, name)
-            self._maintenance.start_task(f"maintenance of {name}", maintain)
-
     def list_problems(self) -> Iterator[Problem]:
         errors = self._scrubbing_errors + [
             f"{archive.store.blobs.get_path(digest)} is missing or damaged, and no reachable "
@@ -205,10 +206,12 @@ class Archives:
 
     async def scrub_blobs(self) -> None:
         """Verify every blob once at a bounded rate. A corrupt copy is deleted, then refetched."""
-        started_at, errors = time.monotonic(), []
-        for archive in self.list_opened():
+        started_at, errors, archives = time.monotonic(), [], self.list_opened()
+        pause_seconds = min(len(archives) * _SCRUB_PAUSE_SECONDS, _MAX_SCRUB_PAUSE_SECONDS)
+        for archive in archives:
             try:
                 errors += await scrub_store(archive.store.blobs, archive.name)
+                await asyncio.sleep(pause_seconds)
             except OSError as error:
                 if archive in self.list_opened():  # Otherwise it has been deleted meanwhile.
                     errors.append(f"listing {archive.store.blobs.directory} failed: {error}")

@@ -13,7 +13,7 @@ from refbank.banks.packing import plan_packs, rewrite_damaged_packs, write_pack
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
-from refbank.server.concurrency import log_failure
+from refbank.server.concurrency import Sweep, log_failure
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import MAX_PACK_BLOB_COUNT, decode_digests
 from refbank.system.memory import release_free_memory
@@ -22,6 +22,7 @@ from refbank.timers import scale_timer
 PACKING_INTERVAL_SECONDS = scale_timer(5.0)
 # Tests and fault campaigns lower the size of a pack, so that short histories have packs too.
 PACK_BLOB_COUNT_VARIABLE = "REFBANK_PACK_BLOB_COUNT"
+_SWEPT_ARCHIVE_COUNT = 32  # of the unchanged ones, in each round
 _BYTES_PER_SECOND = 100 * 2**20  # leaves the disk to acknowledgements
 
 logger = logging.getLogger(__name__)
@@ -31,6 +32,8 @@ class Packer:
     def __init__(self, archives: Archives, node_id: str) -> None:
         self._archives, self._node_id = archives, node_id
         self._lacks_space, self._pack_counts = False, dict[str, int]()
+        self._states: dict[str, object] = {}  # at each archive's last visit, by part type ID
+        self._sweep = Sweep(_SWEPT_ARCHIVE_COUNT)
         self._blob_count = int(os.environ.get(PACK_BLOB_COUNT_VARIABLE, MAX_PACK_BLOB_COUNT))
 
     def list_problems(self) -> Iterator[Problem]:
@@ -63,11 +66,17 @@ class Packer:
             await asyncio.sleep(sum(sizes.values()) / _BYTES_PER_SECOND)
 
     async def pack_archives(self) -> None:
-        lacks_space, stored_names = False, self._archives.list_stored_names()
-        for archive in self._archives.list_opened():
+        """Visit the archives that have new versions or lost blobs, and the others in turn."""
+        lacks_space, archives = False, self._archives.list_opened()
+        swept_names = set(self._sweep.take_names(archive.name for archive in archives))
+        for archive in archives:
+            state = archive.version, archive.store.blobs.loss_count, archive.has_lost_blobs
+            if archive.name not in swept_names and self._states.get(archive.part_type_id) == state:
+                continue
             try:
-                if archive.name in stored_names:
+                if self._archives.is_stored(archive.name):
                     await self.pack_archive(archive)
+                self._states[archive.part_type_id] = state
             except InsufficientSpaceError:
                 lacks_space = True
             except (OSError, MissingBlobError) as error:

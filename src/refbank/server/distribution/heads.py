@@ -28,6 +28,7 @@ class HeadFeed:
     def __init__(self, coordinator: Coordinator) -> None:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._signals: defaultdict[str, Signal] = defaultdict(Signal)
+        self._changes = self._catalog.watch_part_types()
         self._announced_digests: dict[str, object] = {}
         self._offers: dict[tuple[str, ChannelName], dict[str, Manifest]] = {}  # recent manifests
         self._live_members: tuple[float, list[Member]] = (-_LIVE_MEMBERS_SECONDS, [])
@@ -36,11 +37,13 @@ class HeadFeed:
 
     async def announce_heads(self) -> None:
         """Wake only the subscribers of the part types whose channels have moved."""
-        for name, head in self._catalog.heads.items():
-            digests = head.digest, self._catalog.get_separate_stable(name)
+        for name in self._changes.take_names():
+            head = self._catalog.heads.get(name)
+            digests = head and (head.digest, self._catalog.get_separate_stable(name))
             if self._announced_digests.get(name) != digests:
                 self._announced_digests[name] = digests
-                self._signals[name].notify()
+                if name in self._signals:
+                    self._signals[name].notify()
 
     def _list_live_members(self) -> list[Member]:
         now = asyncio.get_running_loop().time()

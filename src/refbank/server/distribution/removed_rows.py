@@ -117,7 +117,8 @@ class RemovedRowsFeed:
         self._directory = data_directory / _DIRECTORY_NAME
         self._subscriptions: dict[str, _Subscription] = {}  # by part type ID
         self._tasks, self._fetch_slots = SingleFlight(), asyncio.Semaphore(_CONCURRENT_FETCH_COUNT)
-        self._catalog_count, self._has_quorum = -1, False
+        self._changes, self._has_quorum = self._catalog.watch_part_types(), False
+        self._names_by_id: dict[str, str] = {}  # the catalog's, as of the last update
 
     def get_views(self, part_type: PartType) -> GuardedViews:
         """Any thread may call it."""
@@ -159,19 +160,21 @@ class RemovedRowsFeed:
         had_quorum, self._has_quorum = self._has_quorum, self._peers.has_quorum()
         for subscription in self._subscriptions.values() if had_quorum > self._has_quorum else ():
             subscription.changed.notify()
-        if self._catalog_count == self._catalog.changed.count:
-            return
-        self._catalog_count = self._catalog.changed.count
-        current = [self._update_subscription(item) for item in self._catalog.part_types.values()]
-        for part_type_id in self._subscriptions.keys() - {item.part_type_id for item in current}:
-            self._subscriptions.pop(part_type_id).changed.notify()
-            if part_type_id in self._catalog.tombstones:
-                self._tasks.start_task(
-                    f"deleting the removed rows of {part_type_id}",
-                    functools.partial(
-                        asyncio.to_thread, (self._directory / part_type_id).unlink, True
-                    ),
-                )
+        for name in self._changes.take_names():
+            if (part_type := self._catalog.part_types.get(name)) is not None:
+                self._update_subscription(part_type)
+        if self._names_by_id is not self._catalog.names_by_id:
+            self._names_by_id = self._catalog.names_by_id
+            for part_type_id in self._subscriptions.keys() - self._names_by_id.keys():
+                self._end_subscription(part_type_id)
+
+    def _end_subscription(self, part_type_id: str) -> None:
+        self._subscriptions.pop(part_type_id).changed.notify()
+        if part_type_id in self._catalog.tombstones:
+            self._tasks.start_task(
+                f"deleting the removed rows of {part_type_id}",
+                functools.partial(asyncio.to_thread, (self._directory / part_type_id).unlink, True),
+            )
 
     def _is_subscribed(self, subscription: _Subscription) -> bool:
         part_type = self._catalog.part_types.get(subscription.name)

@@ -69,8 +69,9 @@ class OrphanedRemovals:
         """One part type's failure delays no other."""
         if not self._peers.list_admitted([self._peers.member]):
             return
-        existing = {(p.name, p.part_type_id) for p in self._catalog.part_types.values()}
-        archives = [a for a in self._archives.list_opened() if (a.name, a.part_type_id) in existing]
-        passes = [self._repeat_if_changed(a) for a in archives if a.orphans or a.lost_records]
+        names = self._catalog.names_by_id
+        archives = [a for a in self._archives.list_opened() if a.orphans or a.lost_records]
+        archives = [a for a in archives if names.get(a.part_type_id) == a.name]
+        passes = [self._repeat_if_changed(a) for a in archives]
         for error in filter(None, await asyncio.gather(*passes, return_exceptions=True)):
             raise error

@@ -29,9 +29,13 @@ class RemovalWitness:
     def __init__(self, catalog: Catalog, peers: Peers, data_directory: Path) -> None:
         self._catalog, self._peers = catalog, peers
         self._directory = data_directory / REMOVALS_DIRECTORY_NAME
+        self._changes = catalog.watch_part_types()
+        self._outdated_names: set[str] = set()
         self._logs: dict[str, RemovalLog] = {}  # by part type ID
 
-    async def _update_log(self, head: HeadStatement, epoch: int, member: Member) -> None:
+    async def _update_log(self, head: HeadStatement, epoch: int, member: Member) -> bool:
+        """Return whether the log is complete and stored."""
+
         async def call_member(method: str, resource: str, **options: Any) -> bytes:
             path = format_path(head.part_type.name, resource)
             return await self._peers.call_peer(
@@ -52,16 +56,22 @@ class RemovalWitness:
             body = await call_member("GET", "signed-removals", query=msgspec.structs.asdict(query))
             page = msgspec.json.decode(body, type=RemovalPage)
             if not await asyncio.to_thread(log.append_page, head, page):
-                break
+                return False
+        return not log.has_unstored_state
 
     async def update_logs(self) -> None:
         catalog = self._catalog
-        for name, part_type in list(catalog.part_types.items()):
+        self._outdated_names |= self._changes.take_names()
+        for name in sorted(self._outdated_names):
+            if (part_type := catalog.part_types.get(name)) is None:
+                self._outdated_names.remove(name)
+                continue
             members = self._peers.list_admitted(catalog.list_group(part_type.group))
             if members and (head := catalog.get_signed_head(name)):
                 try:
-                    await self._update_log(
+                    if await self._update_log(
                         read_statement(head), catalog.position[0], random.choice(members)
-                    )
+                    ):
+                        self._outdated_names.remove(name)
                 except RefbankError as error:  # as from a node of release 0.4.0
                     logger.debug("the signed removals of part_type=%r: %s", name, error)

@@ -12,7 +12,7 @@ from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.messages import Problem
+from refbank.protocol.messages import Member, Problem
 from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -48,6 +48,8 @@ class Compactor:
         self._thread_count = max(thread_count // 2, 1)  # leaves cores to a concurrent merge
         self.workers = WorkerPool()  # not that of the merges, which would wait for its worker
         self._compact_heads: dict[str, str] = {}  # the digests of heads that need no compaction
+        self._changes, self._due_names = self._catalog.watch_part_types(), set[str]()
+        self._preferred_ids: list[str] = []
         self._space = space
         self._postponed: dict[str, tuple[float, str]] = {}  # the time of the retry, and the reason
         self._catalog.add_removal_listener(lambda name: self._postponed.pop(name, None))
@@ -74,12 +76,19 @@ class Compactor:
 
     async def compact_banks(self) -> None:
         """Compact, one at a time, the part types whose preferred merger is this node."""
-        for name in self._archives.list_stored_names():
+        preferred_ids = [m.node_id for m in self._peers.list_preferred(self._list_group())]
+        if preferred_ids != self._preferred_ids:  # Other part types are now this node's.
+            self._changes.add_names(self._archives.list_stored_names())
+        self._preferred_ids = preferred_ids
+        self._due_names |= self._changes.take_names()
+        for name in sorted(self._due_names):
+            await asyncio.sleep(0)
             started_at = time.monotonic()
             if name in self._postponed and started_at < self._postponed[name][0]:
                 continue
             try:
-                await self._compact_bank(name)
+                if not self._archives.is_stored(name) or await self._compact_bank(name):
+                    self._due_names.remove(name)
                 self._postponed.pop(name, None)
             except InsufficientSpaceError as error:
                 if name not in self._postponed:
@@ -94,19 +103,25 @@ class Compactor:
                 self._space.release_space(name, "compaction")
         await self.workers.stop_idle_workers()
 
-    async def _compact_bank(self, name: str) -> None:
+    def _list_group(self) -> list[Member]:
+        return self._catalog.list_group(self._peers.member.group)
+
+    async def _compact_bank(self, name: str) -> bool:
+        """Return False while the head needs a compaction, whose stored copy may be discarded."""
         head, started_at = self._catalog.heads.get(name), time.monotonic()
         if head is None or head.digest == self._compact_heads.get(name):
-            return
-        archive = await self._archives.open_archive(name)
-        group = archive.list_group()
+            return True
+        group = self._list_group()
         writable = rank_members(self._peers.list_preferred(group), name)
         if not is_majority(len(writable), len(group)) or writable[0] != self._peers.member:
-            return
+            # The group may have changed since the start of this pass.
+            return {member.node_id for member in writable} == set(self._preferred_ids)
+        archive = await self._archives.open_archive(name)
         manifest = await archive.read_manifest(head.digest)
         if not needs_compaction(manifest):
             self._compact_heads[name] = head.digest
-        elif archive.compaction.get_stored(manifest) is None:
+            return True
+        if archive.compaction.get_stored(manifest) is None:
             sizes = {
                 shard: estimate_base_bytes(row_count, manifest.dimension)
                 for shard, row_count in list_due_shards(manifest).items()
@@ -122,6 +137,7 @@ class Compactor:
             fields = {"part_type": name, "version": head.version, "seconds": seconds}
             logger.info("prepared a compaction", extra={"fields": fields})
             trigger_failpoint("compaction-after-distribution")
+        return False
 
     async def _write_compaction(self, archive: Archive, source: Manifest) -> Compaction:
         archive.compaction.is_being_written = True

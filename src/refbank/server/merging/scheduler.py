@@ -8,12 +8,13 @@ import functools
 import logging
 import math
 import time
+from collections import deque
 
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
-from refbank.protocol.messages import Member
+from refbank.protocol.messages import Member, PartType
 from refbank.server.admission.backlog import Backlog
-from refbank.server.admission.pending_work import PendingWork
+from refbank.server.admission.pending_work import POLL_INTERVAL_SECONDS, PendingWork
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.peers import rank_members
@@ -30,6 +31,12 @@ from refbank.storage.blobs import MissingBlobError
 _MIN_RETRY_SECONDS = 5.0
 _MAX_RETRY_SECONDS = 120.0
 _LOAD_STEP_SECONDS = 120.0  # A smaller difference does not justify loading a bank on another node.
+# Small merges mostly wait for other nodes, so several run at once. Their size includes the bank.
+_MAX_SMALL_MERGE_BYTES, _MAX_SMALL_MERGE_COUNT = 2**24, 6
+_SMALL_MERGE_SECONDS = 10.0  # One that takes longer is stuck, and no longer counts.
+_RANK_SECONDS = 30.0  # A part type that prefers another node counts as this much younger.
+_IDLE_PART_TYPE_SECONDS = 0.5  # since its last version, after which a lone entry starts a merge
+_MIN_POLL_SECONDS, _POLLED_PART_TYPES_PER_SECOND = 0.25, 1000  # while work is pending
 
 logger = logging.getLogger(__name__)
 
@@ -50,6 +57,10 @@ class MergeScheduler:
         self._publications: dict[str, Publication] = {}  # the running ones, by part type
         self._lease_tokens: dict[str, bytes] = {}  # the last one of each part type
         self._idle_cores = IdleCores()
+        self._queue: deque[tuple[str, PendingWork]] = deque()  # not considered since the last poll
+        self._loads: dict[str | None, float] = {}  # as of the last poll
+        self._small_starts: dict[str, float] = {}  # the times of the running ones, by part type
+        self._large_started_at, self._append_count = -math.inf, 0
         self.late_merges: dict[str, bool] = {}  # see NodeState
 
     def get_progress(self, name: str) -> MergeProgress | None:
@@ -93,6 +104,22 @@ class MergeScheduler:
             self.late_merges = late_merges
             self._peers.own_state_changed.notify()
 
+    def _compute_batch_end(self, part_type: PartType, work: PendingWork) -> float:
+        """An idle bank's lone entry, as from one approval, does not wait for further ones."""
+        pending_bytes = 4 * part_type.dimension * work.tail.row_count
+        head, is_read = self._catalog.heads.get(part_type.name), work.tail_revision == work.revision
+        is_idle = (
+            head is not None and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS
+        )
+        if (
+            is_idle
+            and is_read
+            and len(work.entries) == 1
+            and pending_bytes <= _MAX_SMALL_MERGE_BYTES
+        ):
+            return work.first_seen_at
+        return compute_batch_end(pending_bytes, work.first_seen_at, work.changed_at)
+
     def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:
         part_type = self._catalog.part_types.get(name)
         if (
@@ -102,7 +129,6 @@ class MergeScheduler:
         ):
             return False
         group = self._catalog.list_group(part_type.group)
-        pending_bytes = 4 * part_type.dimension * work.tail.row_count
         ranked = rank_members(self._peers.list_writable(group), name)
         preferred = self._peers.list_preferred(group)
         # Admission assumes that long merges are spread over the nodes.
@@ -116,7 +142,7 @@ class MergeScheduler:
             has_free_worker=not self._services.workers.is_full,
             retry_at=work.retry_at,
             failure_count=work.failure_count,
-            batch_end_at=compute_batch_end(pending_bytes, work.first_seen_at, work.changed_at),
+            batch_end_at=self._compute_batch_end(part_type, work),
             lease=work.lease,
             lease_changed_at=work.lease_changed_at,
             is_lease_known=bool(work.lease and work.lease.value == self._lease_tokens.get(name)),
@@ -124,18 +150,58 @@ class MergeScheduler:
         )
         return should_take_lease(view, time.monotonic())
 
+    def _start_queued_merges(self) -> None:
+        while self._queue and not self._services.workers.is_full:
+            name, work = self._queue[0]
+            part_type, head = self._catalog.part_types.get(name), self._catalog.heads.get(name)
+            row_count = work.tail.row_count + (head.row_count if head else 0)
+            is_small = part_type and 4 * part_type.dimension * row_count <= _MAX_SMALL_MERGE_BYTES
+            now, key = time.monotonic(), f"merge of {name}"
+            small_count = sum(now - at < _SMALL_MERGE_SECONDS for at in self._small_starts.values())
+            if is_small and small_count >= _MAX_SMALL_MERGE_COUNT:
+                return
+            self._queue.popleft()
+            # Large ones start singly, so that idle nodes get their share of a burst.
+            if (
+                (is_small or now - self._large_started_at >= POLL_INTERVAL_SECONDS)
+                and key not in self._merges.tasks
+                and work.head_version == (head.version if head else 0)
+                and self._should_start(name, work, self._loads)
+            ):
+                if is_small:
+                    self._small_starts[name] = now
+                else:
+                    self._large_started_at = now
+                task = self._merges.start_task(key, functools.partial(self._run_merge, name, work))
+                task.add_done_callback(functools.partial(self._finish_merge, name))
+
+    def _finish_merge(self, name: str, task: asyncio.Task[None]) -> None:
+        self._small_starts.pop(name, None)
+        if not task.cancelled():
+            self._start_queued_merges()
+
     async def start_merges(self) -> None:
+        """Call it every POLL_INTERVAL_SECONDS, and when `Archives.appended` is notified."""
+        append_count, self._append_count = self._append_count, self._archives.appended.count
         try:
-            await self._backlog.poller.poll_backlog()
+            await self._backlog.poller.poll_backlog(expects_entry=append_count < self._append_count)
         finally:  # A node with a slow link may fail to poll.
             self._update_lateness()
-        pending = sorted(self._backlog.pending.items(), key=lambda item: item[1].first_seen_at)
-        loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
-        for name, work in pending:
-            key = f"merge of {name}"
-            if key not in self._merges.tasks and self._should_start(name, work, loads):
-                self._merges.start_task(key, functools.partial(self._run_merge, name, work))
-                break  # One for each poll, so that idle nodes get their share of a burst.
+        if not (pending := self._backlog.pending):
+            self._queue.clear()
+            return
+        own = self._peers.member
+        members = {own, *self._peers.list_preferred(self._catalog.list_group(own.group))}
+
+        def compute_turn(item: tuple[str, PendingWork]) -> float:
+            return item[1].first_seen_at + _RANK_SECONDS * rank_members(members, item[0]).index(own)
+
+        self._queue = deque(sorted(pending.items(), key=compute_turn))
+        self._loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
+        self._start_queued_merges()
+        await asyncio.sleep(max(_MIN_POLL_SECONDS, len(pending) / _POLLED_PART_TYPES_PER_SECOND))
+        if any(work.lease is None for work in pending.values()):
+            self._archives.appended.notify()  # The next poll follows at once.
 
     async def _fetch_inputs(self, archive: Archive, work: PendingWork) -> None:
         """Without the lease, so that a node with a slow link does not hold up the others."""

@@ -16,14 +16,15 @@ from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, Catalog
 from refbank.server.cluster.peers import NodeState, Peers, rank_members
-from refbank.server.scoring.planning import Assignment, Demand, Host, plan_placement
+from refbank.server.scoring.planning import Assignment, Host
+from refbank.server.scoring.pool_plan import CENTRAL_POOL, MAX_INLINE_DEMAND_COUNT, PoolPlan
 from refbank.system.files import read_checked_file
 
-CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
 _RESTART_SECONDS = 30.0  # how long a node that was asked to stop keeps its shards
 _UNREACHABLE_SECONDS = 6.0  # the same for one whose heartbeats are late, as on a congested link
 _RETRACTION_LOAD_SECONDS = 60.0  # A plant's parts do not cross its link for an ordinary download.
 _MAX_RETRACTION_LAG_SECONDS = 900.0  # for clients without a removal guard
+_REDUNDANCY_CHECK_SECONDS = 1.0  # the interval for a node with many banks
 
 
 class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -31,22 +32,12 @@ class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
     shards: tuple[int, ...]
 
 
-def _create_host(member: Member, state: NodeState) -> Host:
-    loaded_counts = {name: len(loaded.shards) for name, loaded in state.loaded.items()}
-    return Host(
-        member,
-        state.core_count,
-        state.shard_memory_bytes,
-        loaded_counts | state.loading,
-        state.shard_limits,
-        frozenset(state.loading),
-    )
-
-
 class Placement:
     def __init__(self, catalog: Catalog, peers: Peers) -> None:
         self._catalog, self._peers = catalog, peers
-        self._plans: dict[str, tuple[object, dict[str, Assignment]]] = {}
+        self._plans: dict[str, PoolPlan] = {}
+        self._hosts: dict[Member, tuple[NodeState, Host]] = {}  # the last one of each node
+        self._redundancy_checks: dict[str, tuple[float, bool]] = {}  # by node ID, with the time
         self._stopped: dict[Member, tuple[NodeState, float]] = {}
         self._last_seen: dict[Member, tuple[NodeState, float]] = {}
         # By part type and URL: the first retracting version that a replica lacks, and since when.
@@ -64,6 +55,22 @@ class Placement:
             state = msgspec.json.decode(content, type=NodeState)
             self._stopped[self._peers.member] = (state, stopped_at)
 
+    def _create_host(self, member: Member, state: NodeState) -> Host:
+        known_state, host = self._hosts.get(member, (None, None))
+        if host is None or state != known_state:
+            loaded_counts = {name: len(loaded.shards) for name, loaded in state.loaded.items()}
+            new_host = Host(
+                member,
+                state.core_count,
+                state.shard_memory_bytes,
+                loaded_counts | state.loading,
+                state.shard_limits,
+                frozenset(state.loading),
+            )
+            host = host if host is not None and host == new_host else new_host
+            self._hosts[member] = state, host
+        return host
+
     def _find_restarting_host(self, member: Member) -> Host | None:
         """Return `member` as it was when it recently stopped, if others serve all of its shards.
 
@@ -78,7 +85,9 @@ class Placement:
         if now - stopped_at > _RESTART_SECONDS or not (state or stopped_state).can_load:
             del self._stopped[member]
             return None
-        return _create_host(member, stopped_state) if self._is_redundant(stopped_state) else None
+        return (
+            self._create_host(member, stopped_state) if self._is_redundant(stopped_state) else None
+        )
 
     def _find_unreachable_host(self, member: Member) -> Host | None:
         """Return `member` as it was a moment ago, if others serve all of its shards.
@@ -93,15 +102,25 @@ class Placement:
             is_recent = now - seen_at < _UNREACHABLE_SECONDS
             was_serving = state.can_score and state.can_load and state.loaded
             if is_recent and was_serving and self._is_redundant(state):
-                return _create_host(member, state)
+                return self._create_host(member, state)
         return None
 
     def _is_redundant(self, state: NodeState) -> bool:
         """Return whether the nodes that score now have every shard of `state`."""
-        return not any(
-            set(loaded.shards).difference(*(r.shards for r in self.list_replicas(name)))
+        now, last_check = time.monotonic(), self._redundancy_checks.get(state.node_id)
+        is_large = len(state.loaded) > MAX_INLINE_DEMAND_COUNT
+        if is_large and last_check and now - last_check[0] < _REDUNDANCY_CHECK_SECONDS:
+            return last_check[1]
+        states = filter(None, map(self._peers.get_state, self._catalog.list_members()))
+        others = [other.loaded for other in states if other.can_score]
+        is_redundant = not any(
+            set(loaded.shards).difference(
+                *(other[name].shards for other in others if name in other)
+            )
             for name, loaded in state.loaded.items()
         )
+        self._redundancy_checks[state.node_id] = now, is_redundant
+        return is_redundant
 
     def _list_hosts(self, pool: str, excluded: Collection[Member]) -> list[Host]:
         loading: list[Host] = []
@@ -113,53 +132,39 @@ class Placement:
                 loading.append(host)
             # When many nodes start together, the first one must not be assigned every bank.
             elif (s := self._peers.get_state(member)) and (s.can_score or s.is_starting):
-                (loading if s.can_load else failing).append(_create_host(member, s))
+                (loading if s.can_load else failing).append(self._create_host(member, s))
         # A node that cannot load new versions serves its old ones until others have taken over.
         hosts = loading or failing
         # Storage nodes stand in when no scoring node is left.
         return [host for host in hosts if host.member.scoring] or hosts
 
-    def get_plan(
-        self, pool: str, draft: Manifest | None = None, excluded: Collection[Member] = ()
-    ) -> dict[str, Assignment]:
-        """Return the current plan, or the plan that will hold once `draft` is committed."""
-        row_counts = {name: head.row_count for name, head in self._catalog.heads.items()}
-        if draft is not None:
-            row_counts[draft.part_type] = draft.row_count
-        demands = self._catalog.demands
-        hosts = self._list_hosts(pool, excluded)
-        pool_demands = [
-            Demand(
-                part_type,
-                row_counts.get(name, 0),
-                demands.get(name, {}).get(pool, 0.0),
-                self._catalog.rates.get(name, {}).get(pool, 0.0),
-            )
-            for name, part_type in sorted(self._catalog.part_types.items())
-            if not part_type.is_retired
-            and (pool == CENTRAL_POOL or pool in part_type.settings.sites)
-        ]
-        inputs = (
-            hosts,
-            [(d.part_type, d.shard_bytes, d.core_count, d.parts_per_second) for d in pool_demands],
-        )
-        if pool not in self._plans or self._plans[pool][0] != inputs:
-            self._plans[pool] = (inputs, dict(plan_placement(hosts, pool_demands)))
-        return self._plans[pool][1]
+    def _update_plan(self, pool: str) -> PoolPlan:
+        if pool not in self._plans:
+            self._plans[pool] = PoolPlan(pool, self._catalog)
+        self._plans[pool].update_plan(self._list_hosts(pool, ()))
+        return self._plans[pool]
 
-    def get_own_plan(self) -> dict[str, Assignment]:
-        pool = self.get_pools().get(self._peers.member)
-        return {} if pool is None else self.get_plan(pool)
+    def _find_assignment(
+        self, pool: str, name: str, draft: Manifest | None, excluded: Collection[Member] = ()
+    ) -> Assignment:
+        """With `draft`, return the assignment that will hold once it is committed."""
+        row_count = draft.row_count if draft else None
+        plan = self._update_plan(pool)
+        return plan.find_assignment(name, row_count, self._list_hosts(pool, excluded))
+
+    def get_own_plan(self) -> dict[str, Assignment] | None:
+        """Return None while a plan for the current nodes is being computed."""
+        if (pool := self.get_pools().get(self._peers.member)) is None:
+            return {}
+        plan = self._update_plan(pool)
+        return plan.assignments if plan.has_current_hosts else None
 
     def get_replicas(self, name: str, draft: Manifest | None = None) -> Assignment:
         """Return the shards that each node, at any site, should hold."""
         part_type = self._catalog.part_types.get(name)  # None if it has just been deleted
         pools = [CENTRAL_POOL, *(part_type.settings.sites if part_type else ())]
-        return {
-            m: shards
-            for pool in pools
-            for m, shards in self.get_plan(pool, draft).get(name, {}).items()
-        }
+        assignments = (self._find_assignment(pool, name, draft) for pool in pools)
+        return {m: shards for assignment in assignments for m, shards in assignment.items()}
 
     def is_loaded(self, name: str, assignment: Assignment) -> bool:
         """Return whether the nodes of `assignment` report the configured number of replicas."""
@@ -270,7 +275,7 @@ class Placement:
             return required <= {shard for member in staged for shard in central.get(member, ())}
 
         # A replica that sends heartbeats can still be unreachable from here, or unable to load.
-        central = self.get_plan(CENTRAL_POOL, draft).get(name, {})
+        central = self._find_assignment(CENTRAL_POOL, name, draft)
         required = {shard for shards in central.values() for shard in shards}
         replicas = self.get_replicas(name, draft)
         while True:
@@ -284,6 +289,6 @@ class Placement:
                     replicas,
                 )
             except UnavailableError:
-                replicas = central = self.get_plan(CENTRAL_POOL, draft, failed).get(name, {})
+                replicas = central = self._find_assignment(CENTRAL_POOL, name, draft, failed)
                 if not central:
                     raise

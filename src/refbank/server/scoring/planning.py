@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import heapq
 import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
@@ -64,16 +65,23 @@ class Demand:
         total_bytes = row_count * self.part_type.dimension * _RESIDENT_BYTES_PER_VALUE
         return total_bytes // self.part_type.shard_count + 1
 
+    @cached_property
+    def at_capacity(self) -> Demand:
+        return replace(self, row_count=self.part_type.capacity)
+
     @property
     def bank_bytes(self) -> int:
         return self.shard_bytes * self.part_type.shard_count
 
 
 class _Planner:
-    def __init__(self, hosts: Sequence[Host], demands: Sequence[Demand]) -> None:
+    def __init__(
+        self, hosts: Sequence[Host], demands: Sequence[Demand], used_bytes: Mapping[Member, int]
+    ) -> None:
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
+        self._smallest_host = min(hosts, key=lambda host: host.core_count)
         self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
-        self._used_bytes: Counter[Member] = Counter()
+        self._used_bytes: Counter[Member] = Counter(used_bytes)
         self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
         self._kept = self._select_kept_holders()
         # Loaded replicas keep their memory. Otherwise those of a lost node would displace them.
@@ -85,6 +93,9 @@ class _Planner:
             for member in self._kept[name] if is_complete else holders[:replica_count]:
                 shard_count = self._hosts[member].loaded_counts[name]
                 self._reserved_bytes[member][name] = shard_count * demand.shard_bytes
+        self._reserved_totals = Counter(
+            {m: sum(r.values()) for m, r in self._reserved_bytes.items()}
+        )
 
     def _accepts_whole_bank(self, member: Member, demand: Demand) -> bool:
         shard_count = demand.part_type.shard_count
@@ -92,8 +103,7 @@ class _Planner:
         return min(limit, self._hosts[member].shard_limits.get(demand.name, limit)) >= shard_count
 
     def _is_worth_another_replica(self, demand: Demand, replica_count: int) -> bool:
-        host = min(self._hosts.values(), key=lambda host: host.core_count)
-        return demand.compute_utilization(host) > _MIN_UTILIZATION * replica_count
+        return demand.compute_utilization(self._smallest_host) > _MIN_UTILIZATION * replica_count
 
     def _select_kept_holders(self) -> dict[str, list[Member]]:
         """Return the nodes that keep each whole bank. The fullest ones drop surplus replicas."""
@@ -123,7 +133,7 @@ class _Planner:
     def _count_free_shards(self, demand: Demand, overcommit: float, member: Member) -> int:
         host, name = self._hosts[member], demand.name
         free_bytes = host.memory_bytes * overcommit - self._used_bytes[member]
-        free_bytes -= sum(size for key, size in self._reserved_bytes[member].items() if key != name)
+        free_bytes -= self._reserved_totals[member] - self._reserved_bytes[member].get(name, 0)
         disk_limit = host.shard_limits.get(name, demand.part_type.shard_count)
         disk_count = disk_limit - len(self.plan[name].get(member, ()))
         return max(min(int(free_bytes // demand.shard_bytes), disk_count), 0)
@@ -178,7 +188,7 @@ class _Planner:
         for member, shards in additions.items():
             assignment[member] = tuple(sorted(assignment.get(member, ()) + shards))
             self._used_bytes[member] += len(shards) * demand.shard_bytes
-            self._reserved_bytes[member].pop(demand.name, None)
+            self._reserved_totals[member] -= self._reserved_bytes[member].pop(demand.name, 0)
         return True
 
     def _list_whole_hosts(self, demand: Demand, members: Sequence[Member]) -> list[Member]:
@@ -226,6 +236,7 @@ class _Planner:
                 continue
             for reserved_bytes in self._reserved_bytes.values():
                 reserved_bytes.clear()
+            self._reserved_totals.clear()
             if not self._place_replica(demand, members, limit) and index == 0:
                 self._place_replica(demand, members, _MAX_OVERCOMMIT * limit)
 
@@ -260,15 +271,16 @@ class _Planner:
                     break
         utilizations, pending_count = self._compute_utilizations(), self._count_pending_loads()
         any_member = min(self._hosts, key=lambda member: member.node_id)
-        while demands:
-            demand = max(demands, key=lambda demand: self._compute_share(demand, any_member))
+        queue = [(-self._compute_share(d, any_member), index) for index, d in enumerate(demands)]
+        heapq.heapify(queue)
+        while queue:
+            demand = demands[index := heapq.heappop(queue)[1]]
             previous = set(self.plan[demand.name])
             if self._add_replica_if_busy(demand, utilizations, pending_count < _MAX_PENDING_COUNT):
                 added = self.plan[demand.name].keys() - previous
                 pending_count += any(demand.name not in self._hosts[m].loaded_counts for m in added)
                 utilizations = self._compute_utilizations()
-            else:
-                demands.remove(demand)
+                heapq.heappush(queue, (-self._compute_share(demand, any_member), index))
 
     def _add_replica_if_busy(
         self, demand: Demand, utilizations: Mapping[Member, float], may_load: bool
@@ -294,7 +306,7 @@ class _Planner:
         )
 
     def _compute_fill(self, member: Member, added_bytes: int = 0) -> float:
-        added_bytes += sum(self._reserved_bytes[member].values())
+        added_bytes += self._reserved_totals[member]
         return (self._used_bytes[member] + added_bytes) / self._hosts[member].memory_bytes
 
     def _find_destination(self, demand: Demand, source: Member) -> Member | None:
@@ -346,14 +358,28 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
     """
     if not hosts:
         return {demand.name: {} for demand in demands}
-    # If the full banks fit, they get their room from the start, and never move as they grow.
-    full_demands = [replace(demand, row_count=demand.part_type.capacity) for demand in demands]
-    full_bytes = [demand.bank_bytes for demand in full_demands]
-    memory_bytes = [host.memory_bytes for host in hosts]
-    if 2 * sum(full_bytes) <= sum(memory_bytes) and max(full_bytes, default=0) <= max(memory_bytes):
-        demands = full_demands
-    planner = _Planner(hosts, demands)
+    planner = _Planner(hosts, size_demands(hosts, demands), {})
     planner.place_configured_replicas()
     planner.add_replicas_for_load()
     planner.balance_memory()
     return planner.plan
+
+
+def size_demands(hosts: Sequence[Host], demands: Sequence[Demand]) -> Sequence[Demand]:
+    """If the full banks fit, they get their room from the start, and never move as they grow."""
+    full_demands = [demand.at_capacity for demand in demands]
+    full_bytes = [demand.bank_bytes for demand in full_demands]
+    memory_bytes = [host.memory_bytes for host in hosts]
+    fits_largest = max(full_bytes, default=0) <= max(memory_bytes, default=0)
+    return full_demands if 2 * sum(full_bytes) <= sum(memory_bytes) and fits_largest else demands
+
+
+def place_bank(
+    hosts: Sequence[Host], demand: Demand, used_bytes: Mapping[Member, int]
+) -> Assignment:
+    """Place one bank's configured replicas beside other banks, which take `used_bytes`."""
+    if not hosts:
+        return {}
+    planner = _Planner(hosts, [demand], used_bytes)
+    planner.place_configured_replicas()
+    return planner.plan[demand.name]

@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from refbank.banks.export import rebuild_index
 from refbank.banks.store import read_manifest
@@ -56,6 +56,15 @@ class BankReplica(Subscriber):
         self._saved_stable_digest: str | None = None
         self._pin_attempted_at = -float("inf")
         self.planned_residency: Residency = "rows"
+        self.record_change: Callable[[], object] = lambda: None  # of what it serves
+
+    def _announce_change(self) -> None:
+        self.record_change()
+        self._peers.own_state_changed.notify()
+
+    @property
+    def has_other_versions(self) -> bool:
+        return len(self._versions) > (self.current is not None)
 
     def _select_initial_residency(self, shards: Sequence[OpenShard]) -> Residency:
         """Without room beside the old bases, the new ones get their rows once those are gone."""
@@ -147,7 +156,7 @@ class BankReplica(Subscriber):
             if previous is not None:
                 previous.used_at = time.monotonic()
             self.stable = loaded
-            self._peers.own_state_changed.notify()
+            self._announce_change()
 
     def get_stable_version(self, shards: Collection[int]) -> int | None:
         """See `Replica.stable_version`."""
@@ -157,7 +166,7 @@ class BankReplica(Subscriber):
 
     def _set_current(self, loaded: LoadedVersion) -> None:
         if self.switch_version(loaded):
-            self._peers.own_state_changed.notify()
+            self._announce_change()
 
     async def follow_head(self, head: Head, shards: Collection[int]) -> None:
         """Hold `shards` of the catalog's `head`, of `stable` and of the pinned versions."""
@@ -225,7 +234,7 @@ class BankReplica(Subscriber):
         for loaded in self.current, self.stable:
             if loaded is not None and loaded.shards.keys() - kept_shards:
                 loaded.shards = {s: v for s, v in loaded.shards.items() if s in kept_shards}
-                self._peers.own_state_changed.notify()
+                self._announce_change()
         if self.current is not None and not self.current.shards:
             self.current = self.stable = None
 

@@ -22,6 +22,7 @@ from refbank.system.memory import read_available_memory_bytes, read_total_memory
 
 _DEMAND_HALF_LIFE_SECONDS = 120.0
 _PLAN_INTERVAL_SECONDS = 1.0
+_MAX_PROMPT_BANK_COUNT, _BANKS_PER_SECOND = 64, 300
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +32,16 @@ class ResidencyManager:
         self._catalog, self._changes = catalog, SingleFlight()
         self.plan: dict[str, Residency] = {}
         self._demands: dict[str, float] = {}
+        self._has_changes = False
         self._planned_at = time.monotonic()
+
+    @property
+    def is_due(self) -> bool:
+        """A plan visits every bank, so a node with many plans less often, unless memory moves."""
+        if len(self.plan) <= _MAX_PROMPT_BANK_COUNT:
+            return True
+        seconds = 0.0 if self._has_changes else len(self.plan) / _BANKS_PER_SECOND
+        return time.monotonic() - self._planned_at >= max(seconds, _PLAN_INTERVAL_SECONDS)
 
     def _measure_bank(
         self, name: str, shards: Collection[int], replica: BankReplica | None
@@ -86,6 +96,7 @@ class ResidencyManager:
             shards = [shard for _, shard in replica.list_served_shards()]
             if steps := {RANKS[residency] - RANKS[s.index.residency] for s in shards} - {0}:
                 changes.append((min(steps) > 0, -self._demands[name], name))
+        self._has_changes = bool(changes)
         if changes:
             ordered = [replicas[name] for *_, name in sorted(changes)]
             self._changes.start_task("changing a residency", lambda: _change_first(ordered))

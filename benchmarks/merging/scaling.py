@@ -86,7 +86,7 @@ def publish_batch(cluster, directory, create_upload, indices, options):
             receipts = list(threads.map(submit_upload, indices))
         print(f"  acknowledged after {time.monotonic() - started_at:.1f} s")
     else:
-        with failpoints.hold_failpoint(directory, f"merge-{PART_TYPE}"):
+        with failpoints.hold_failpoint(directory, "merge-lease"):
             receipts = list(map(submit_upload, indices))  # The order determines the vector IDs.
             cpu_seconds = measure_cpu_seconds(client)
         started_at = time.monotonic()

@@ -2,8 +2,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from refbank.banks import layout, merging
+from refbank.banks import layout, merging, shard_cache
 from refbank.banks.store import PartTypeStore
+from refbank.banks.subtasks import SINGLE_NODE
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.protocol.ledger import Contribution, Receipt, Retraction
 from refbank.protocol.messages import PartType
@@ -25,7 +26,7 @@ class Publisher:
             group="main",
         )
         self.head = self.compaction = None
-        self.may_compact = True
+        self.may_compact, self.group = True, SINGLE_NODE
         self.vectors = {}  # by contribution ID
         self.rng = np.random.default_rng(0)
 
@@ -92,6 +93,7 @@ class Publisher:
             recompute=recompute,
             compaction=self.compaction,
             may_compact=self.may_compact,
+            group=self.group,
         )
 
     def prepare_compaction(self):
@@ -114,7 +116,7 @@ class Publisher:
 
 @pytest.fixture
 def create_publisher(tmp_path):
-    merging._cached_shards.clear()
+    shard_cache.retain_shards([])
     return lambda name="store", **options: Publisher(tmp_path / name, **options)
 
 

@@ -9,6 +9,7 @@ from refbank import coreset
 from refbank.banks import checkpoints, layout, merging, tasks
 from refbank.banks.compaction import needs_compaction, needs_new_router
 from refbank.banks.export import read_removed_ids, read_row_ids, read_vectors, rebuild_index
+from refbank.banks.shard_cache import retain_shards
 from refbank.banks.shards import load_shard
 from refbank.banks.verify import verify_version
 from refbank.coreset.cells import MAX_SMALL_RUN_COUNT
@@ -224,7 +225,7 @@ def test_a_faulty_blob_is_reported_or_does_not_affect_the_draft(publisher, fault
         path.write_bytes(content[:middle] + (flipped if fault == "flip" else b""))
         if fault == "delete":
             path.unlink()
-        merging._cached_shards.clear()
+        retain_shards([])
         try:
             draft = publisher.build_draft(contributions)
         except MissingBlobError as error:

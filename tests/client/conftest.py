@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import msgspec
 import numpy as np
 import pytest
+from virtual_time import VirtualTimeLoop
 
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Extension
@@ -14,24 +15,6 @@ from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.scores import ProbeReply, ScoreQuery, ShardReply, ShardRequest
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut
-
-
-class VirtualTimeLoop(asyncio.SelectorEventLoop):
-    """Skips to the next timer instead of waiting for it."""
-
-    def __init__(self):
-        super().__init__()
-        self.now, select = 1000.0, self._selector.select
-
-        def skip_timeout(timeout):
-            assert timeout is not None, "every task waits, and no timer is set"
-            self.now += timeout + 1e-7
-            return select(0)
-
-        self._selector.select = skip_timeout
-
-    def time(self):
-        return self.now
 
 
 @pytest.fixture

@@ -37,7 +37,7 @@ def test_selected_vectors_are_separated_and_their_distances_bound_each_pair(
     ids = np.flatnonzero(matrix[0] > threshold)
     candidates = Assignments(ids, np.zeros_like(ids), matrix[0, ids])
     selected, covered, _ = selection.select_separated(
-        candidates, count, threshold, source, LocalSearcher(source, 1), 1
+        candidates, count, threshold, source, LocalSearcher(1), 1
     )
     assert min(count, 15) <= len(selected.vector_ids) <= count
     assert (selected.distances > threshold).all() and (np.diff(selected.distances) <= 0).all()

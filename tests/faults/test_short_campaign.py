@@ -95,6 +95,12 @@ class TestLargerBanks:
         assert_promises_hold(tmp_path, options, fault_names)
 
 
+class TestDividedMerges:
+    def test_promises_hold(self, tmp_path):
+        fault_names = ["kill_node_in_divided_merge", "pause_node_in_divided_merge"]
+        assert_promises_hold(tmp_path, RunOptions(seed=31, node_count=3), fault_names)
+
+
 class TestNodesWithRowsOnDisk:
     def test_promises_hold(self, tmp_path):
         fault_names = ["damage_storage_node_rows", "damage_scoring_node_rows"]

@@ -104,6 +104,9 @@ class GroupNode:
     def list_admitted(self, members):
         return [member for member in members if self._nodes[int(member.node_id)].is_admitted]
 
+    def list_preferred(self, _):
+        return [self.member]
+
     async def call_peer(self, member, method, path, message=None, chunks=(), **_):
         peer = self._nodes[int(member.node_id)]
         if path == "/internal/state":

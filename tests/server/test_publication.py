@@ -137,9 +137,11 @@ def test_every_node_reports_the_progress_of_a_merge(tmp_path):
         worker, deadline = wait_until_stopped(failpoints), time.monotonic() + 60
         for endpoint in cluster.endpoints:
             with Client([endpoint], cluster.admin_token) as other:
-                while (progress := other.get_merge_progress("door")).step != "certifying":
+                while (progress := other.get_merge_progress("door")).step != "indexing":
                     assert time.monotonic() < deadline, progress
                 assert 0 < progress.fraction < 1
+                assert progress.row_count == progress.inserted_count == 100
         with contextlib.suppress(psutil.NoSuchProcess):  # A node kills a worker that stays stopped.
             worker.resume()
         client.wait_until_published(receipt)
+        assert progress.radius == client.get_manifest("door").coverage_radius

@@ -18,6 +18,7 @@ from refbank.server.cluster import keys
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.merging import publication, removal_merge
 from refbank.server.merging.retraction_budget import RetractionBudget
+from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.merging.withdrawal_budget import select_withdrawals
 
 pytestmark = pytest.mark.timeout(300)
@@ -28,16 +29,19 @@ async def publish_version(node, before_removals=None):
     """`before_removals` delays each merge that withdraws many rows."""
 
     async def run_function(_, name, *arguments, **options):
+        for key in "group", "answer_request", "is_optional":
+            options.pop(key, None)
         row_count = sum(len(item.row_indices) for item in options.get("withdrawals", ()))
         if before_removals and row_count > 100:
             await before_removals()
         return pkgutil.resolve_name(name)(*arguments, **options)
 
+    workers = SimpleNamespace(run_function=run_function)
     services = publication.MergeServices(
         coordinator=node.coordinator,
         placement=SimpleNamespace(stage_version=AsyncMock(), get_replicas=lambda _: {}),
-        workers=SimpleNamespace(run_function=run_function),
-        tree_runner=SimpleNamespace(run_tree=AsyncMock(return_value=[])),
+        workers=workers,
+        tree_runner=TreeRunner(node.coordinator.peers, workers, 1),
         space=AsyncMock(),
         thread_count=1,
     )

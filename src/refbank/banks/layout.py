@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
+from refbank.banks.bases import BaseWriter
 from refbank.banks.compaction import (
     MAX_DELTA_FRACTION,
     BankLayout,
@@ -16,22 +17,15 @@ from refbank.banks.compaction import (
     needs_new_base,
     needs_new_router,
 )
-from refbank.banks.disk_space import check_spare_space
 from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.row_changes import subtract_ids
 from refbank.banks.shards import (
-    LoadedShard,
-    build_base,
     combine_deltas,
-    find_corrupt_rows,
-    load_shard,
     read_shard_ids,
-    write_base,
     write_delta,
 )
 from refbank.banks.store import PartTypeStore
 from refbank.coreset.state import find_positions
-from refbank.errors import RefbankError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.messages import PartType
@@ -40,13 +34,13 @@ from refbank.search import ExactIndex
 from refbank.search.cpu.indexing.components import COMPONENT_SAMPLE_ROWS
 from refbank.search.cpu.indexing.strata import select_largest_stratum
 from refbank.search.cpu.indexing.training import train_partition
+from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 
 MAX_DELTA_COUNT = 32  # above it, a shard's deltas are combined into one
 
-_ASSIGNMENT_ROW_COUNT = 2**16
-_CHECKED_VALUE_COUNT = 2**24  # of one batch
+_ASSIGNMENT_ROW_COUNT = 2**13
 _SAMPLE_VALUE_COUNT = 2**27  # 524,288 rows of 256 dimensions
 
 
@@ -72,60 +66,45 @@ class LayoutWriter:
         part_type: PartType,
         read_vectors: Callable[[VectorIds], Vectors],
         thread_count: int,
-        shard_cache: dict[str, LoadedShard] | None = None,
+        write_bases: Callable[[Sequence[VectorIds], VectorIds], list[ShardLayout]] | None = None,
         *,
         may_compact: bool = True,
         keeps_disk_reserve: bool = False,
     ) -> None:
-        """`shard_cache` receives each shard that gets a new base, under that base's digest.
+        """`write_bases` replaces that of a `BaseWriter` with `keeps_disk_reserve`.
 
-        Without `may_compact`, changes of any size are written as deltas. With
-        `keeps_disk_reserve`, a base that does not fit the spare space raises an OSError.
+        Without `may_compact`, changes of any size are written as deltas.
         """
-        self._may_compact, self._keeps_disk_reserve = may_compact, keeps_disk_reserve
-        self._blobs, self._part_type = blobs, part_type
+        self._blobs, self._part_type, self._may_compact = blobs, part_type, may_compact
         self._read_vectors, self._thread_count = read_vectors, thread_count
-        self._shard_cache = shard_cache
+        bases = BaseWriter(
+            blobs, part_type.dimension, read_vectors, thread_count, None, keeps_disk_reserve
+        )
+        self._write_bases = write_bases or bases.write_bases
 
     def _split_rows(self, router: Router, row_ids: VectorIds) -> list[VectorIds]:
-        shards = np.empty(len(row_ids), np.int64)
-        for start in range(0, len(row_ids), _ASSIGNMENT_ROW_COUNT):
-            block = slice(start, start + _ASSIGNMENT_ROW_COUNT)
-            shards[block] = router.assign_shards(
-                self._read_vectors(row_ids[block]), self._thread_count
-            )
+        shards, size = np.empty(len(row_ids), np.int64), _ASSIGNMENT_ROW_COUNT
+
+        def assign_block(start: int) -> None:
+            block = slice(start, start + size)
+            shards[block] = router.assign_shards(self._read_vectors(row_ids[block]))
+
+        map_in_threads(assign_block, range(0, len(row_ids), size), self._thread_count)
         return [row_ids[shards == shard] for shard in range(router.shard_count)]
 
     def _sample_ids(self, row_ids: VectorIds, limit: int) -> VectorIds:
         limit = min(limit, _SAMPLE_VALUE_COUNT // max(self._part_type.dimension, 256))
         return np.sort(np.random.default_rng(0).permutation(row_ids)[:limit])
 
-    def index_shard(self, row_ids: VectorIds, bank_row_ids: VectorIds) -> ShardLayout:
+    def index_shards(
+        self, shard_ids: Mapping[int, VectorIds], bank_row_ids: VectorIds
+    ) -> dict[int, ShardLayout]:
+        """Return a new base for each shard of `shard_ids`."""
+        if not shard_ids:
+            return {}
         sample_ids = self._sample_ids(bank_row_ids, COMPONENT_SAMPLE_ROWS)
-        index = build_base(self._read_vectors, row_ids, sample_ids, self._thread_count)
-        if self._keeps_disk_reserve:
-            byte_count = sum(array.nbytes for array in index.get_arrays().values())
-            check_spare_space(self._blobs.directory, byte_count)
-        layout = write_base(self._blobs, index, sample_ids)
-        del index  # so that it is not in memory beside its stored copy
-        shard = load_shard(self._blobs, layout)
-        self._check_base(shard, row_ids)
-        if self._shard_cache is not None:
-            self._shard_cache[layout.base] = shard
-        return layout
-
-    def _check_base(self, shard: LoadedShard, row_ids: VectorIds) -> None:
-        """A digest cannot expose values that were corrupted before it was computed."""
-        batch_size = _CHECKED_VALUE_COUNT // self._part_type.dimension
-        batches = (row_ids[i : i + batch_size] for i in range(0, len(row_ids), batch_size))
-        if not np.array_equal(shard.index.get_row_ids(), row_ids) or any(
-            find_corrupt_rows(shard.index, ids, self._read_vectors(ids), self._thread_count).any()
-            for ids in batches
-        ):
-            raise RefbankError(
-                f"the new index with base={shard.layout.base} does not find all of its "
-                f"{len(row_ids)} rows; test this node's memory"
-            )
+        layouts = self._write_bases(list(shard_ids.values()), sample_ids)
+        return dict(zip(shard_ids, layouts, strict=True))
 
     def _append_delta(
         self, layout: ShardLayout, added_ids: VectorIds, removed_ids: VectorIds
@@ -148,8 +127,8 @@ class LayoutWriter:
             self._thread_count,
             len(sample_ids) / max(len(row_ids), 1),
         )
-        shard_ids = self._split_rows(router, row_ids)
-        shards = tuple(self.index_shard(ids, row_ids) for ids in shard_ids)
+        shard_ids = dict(enumerate(self._split_rows(router, row_ids)))
+        shards = tuple(self.index_shards(shard_ids, row_ids).values())
         return BankLayout(self._blobs.write(router.encode()), len(row_ids), 0, shards)
 
     def update_layout(
@@ -214,14 +193,16 @@ class LayoutWriter:
             BankLayout(base.router, base.router_row_count, change_count, counted)
         ):
             return self.create_layout(row_ids)
-        shards = []
-        for shard, layout in enumerate(base.shards):
-            if compacts and needs_new_base(counted[shard]):
-                kept_ids = subtract_ids(base_shard_ids[shard], removed[shard])
-                shard_ids = np.sort(np.append(kept_ids, added[shard]))
-                shards.append(self.index_shard(shard_ids, row_ids))
-            else:
-                shards.append(self._append_delta(layout, added[shard], removed[shard]))
+        shard_ids = {
+            shard: np.sort(np.append(subtract_ids(ids, removed[shard]), added[shard]))
+            for shard, ids in enumerate(base_shard_ids)
+            if compacts and needs_new_base(counted[shard])
+        }
+        bases = self.index_shards(shard_ids, row_ids)
+        shards = [
+            bases.get(shard) or self._append_delta(layout, added[shard], removed[shard])
+            for shard, layout in enumerate(base.shards)
+        ]
         return BankLayout(base.router, base.router_row_count, change_count, tuple(shards))
 
 
@@ -239,10 +220,11 @@ def prepare_compaction(
         router, shards = layout.router, dict(enumerate(layout.shards))
     else:
         router = None
-        shards = {
-            shard: writer.index_shard(read_shard_ids(store.blobs, shard_layout), row_ids)
+        shard_ids = {
+            shard: read_shard_ids(store.blobs, shard_layout)
             for shard, shard_layout in enumerate(source.shards)
             if needs_new_base(shard_layout)
         }
+        shards = writer.index_shards(shard_ids, row_ids)
     trigger_failpoint("compaction-after-bases")
     return Compaction(source=source, router=router, shards=shards)

@@ -14,9 +14,11 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.banks.bases import BaseWriter
 from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
 from refbank.banks.compaction import Compaction
 from refbank.banks.coverage import score_vectors
+from refbank.banks.division import DividedSearcher, write_divided_bases
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
 from refbank.banks.layout import LayoutWriter
 from refbank.banks.residuals import compute_residual_bound
@@ -28,8 +30,10 @@ from refbank.banks.row_changes import (
 )
 from refbank.banks.runs import StoredRun
 from refbank.banks.segments import read_segment, write_segment
-from refbank.banks.shards import LoadedShard, load_shard
+from refbank.banks.shard_cache import cached_shards, load_indexes, retain_shards
 from refbank.banks.store import PartTypeStore, open_blob_store, read_manifest
+from refbank.banks.subtask_worker import drop_temporary_indexes
+from refbank.banks.subtasks import SINGLE_NODE, DraftProgress, Group
 from refbank.banks.tasks import MergeTask, create_leaf_table
 from refbank.banks.vector_reader import VectorReader
 from refbank.coreset import (
@@ -47,7 +51,6 @@ from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawa
 from refbank.protocol.manifests import (
     MANIFEST_FORMAT_VERSION,
     Manifest,
-    ShardLayout,
     decode_manifest,
     encode_manifest,
 )
@@ -60,22 +63,7 @@ from refbank.vectors import Distances, VectorIds
 
 _OUTPUT_KIND = "merge-output"
 
-# The shards of the one bank that this process used last, by base digest.
-_cached_shards: dict[str, LoadedShard] = {}
 _open_store = functools.lru_cache(maxsize=1)(PartTypeStore)
-
-
-def _load_indexes(
-    blobs: BlobStore, layouts: Sequence[ShardLayout], thread_count: int
-) -> list[ExactIndex]:
-    for digest in _cached_shards.keys() - {layout.base for layout in layouts}:
-        del _cached_shards[digest]
-    indexes = []
-    for layout in layouts:
-        shard = load_shard(blobs, layout, _cached_shards.get(layout.base), thread_count)
-        _cached_shards[layout.base] = shard
-        indexes.append(shard.index)
-    return indexes
 
 
 def _encode_base_digest(digest: str | None) -> NDArray[np.uint8]:
@@ -86,13 +74,14 @@ def run_merge_task(
     directory: Path, task: MergeTask, child_outputs: Sequence[str], thread_count: int
 ) -> str:
     """Return the digest of the task's output: its summary, and the scores of its own leaves."""
+    drop_temporary_indexes()
     blobs = open_blob_store(directory)
     base = read_manifest(blobs, task.base_digest) if task.base_digest else None
     threshold = base.coverage_radius if base else 0.0
     table = create_leaf_table(task.leaves)
     reader = VectorReader(blobs, table, task.dimension, thread_count)
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
-    indexes = _load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
+    indexes = load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
     distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
     options = reader, task.capacity, threshold, thread_count, task.max_reduced_count
     if child_outputs:
@@ -174,6 +163,7 @@ def build_draft(
     may_compact: bool = True,
     duplicate_radius: float = 0.0,
     min_vector_id: int = 0,
+    group: Group = SINGLE_NODE,
 ) -> Manifest:
     """Write a certified draft of `version` and return its manifest.
 
@@ -185,7 +175,9 @@ def build_draft(
     `removals` and `records` are only listed; the draft applies `retractions` and `withdrawals`.
     `duplicate_radius` is the largest residual radius of the uploads that have no ledger entry.
     The new vectors, and those of all later versions, get IDs of at least `min_vector_id`.
+    `group` shares the work, and does not affect the result.
     """
+    drop_temporary_indexes()
     store = _open_store(directory)
     blobs = store.blobs
     try:
@@ -208,7 +200,7 @@ def build_draft(
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
     elif recompute:
-        _cached_shards.clear()
+        retain_shards([])
         ids = replay_row_changes(blobs, base)
         index = ExactIndex.build(reader.read_vectors(ids), row_ids=ids, thread_count=thread_count)
         retracted_ids = ledger.list_earlier_retracted_ids()
@@ -217,7 +209,7 @@ def build_draft(
         )
         indexes, checkpoint = [index], Checkpoint(state)
     else:
-        indexes = _load_indexes(blobs, base.shards, thread_count)
+        indexes = load_indexes(blobs, base.shards, thread_count)
         checkpoint = read_checkpoint(blobs, base)
 
     # New vectors that are already retracted are not scored.
@@ -230,6 +222,7 @@ def build_draft(
         )
     else:
         distances[live], nearest_ids[live] = score_vectors(indexes, reader, live_ids, thread_count)
+    shards = base.shards if base and not recompute else ()
     result = repair_bank(
         replace(checkpoint.state, vector_count=ledger.first_new_id),
         indexes,
@@ -242,24 +235,30 @@ def build_draft(
         retracted_vector_ids=ledger.new_retracted_ids,
         write_run=write_run,
         thread_count=thread_count,
+        searcher=DividedSearcher(group, blobs, part_type, reader, shards, indexes, thread_count),
+        report_progress=lambda progress: group.report_progress(DraftProgress(*progress)),
     )
     trigger_failpoint("draft-after-repair")
 
     row_ids = result.state.get_member_ids()
     changes = result.state.compare_members(checkpoint.state)
+    group.report_progress(
+        DraftProgress(len(row_ids), len(changes[0]), result.coverage_radius, is_certified=True)
+    )
+    bases = BaseWriter(blobs, part_type.dimension, reader.read_vectors, thread_count, cached_shards)
+    write_bases = functools.partial(write_divided_bases, group, bases, reader)
     writer = LayoutWriter(
-        blobs, part_type, reader.read_vectors, thread_count, _cached_shards, may_compact=may_compact
+        blobs, part_type, reader.read_vectors, thread_count, write_bases, may_compact=may_compact
     )
     if base is None or recompute:
         layout = writer.create_layout(row_ids)
     elif compaction and _can_adopt(compaction, store, base):
         indexes.clear()  # so that the old and the new bases are not in memory together
-        load_indexes = functools.partial(_load_indexes, blobs, thread_count=thread_count)
-        layout = writer.adopt_compaction(base, compaction, load_indexes, row_ids)
+        load_shards = functools.partial(load_indexes, blobs, thread_count=thread_count)
+        layout = writer.adopt_compaction(base, compaction, load_shards, row_ids)
     else:
         layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids, *changes)
-    for digest in _cached_shards.keys() - {shard.base for shard in layout.shards}:
-        del _cached_shards[digest]
+    retain_shards(layout.shards)
     trigger_failpoint("draft-after-shards")
 
     # A withheld patch whose cover was retracted is at most this much farther from the bank.
@@ -269,7 +268,7 @@ def build_draft(
         nonempty = store.read_manifest(previous) if previous else None
     retraction_gap = nonempty.retraction_gap if nonempty else 0.0
     if len(row_ids) and len(removed_ids := ledger.list_removed_ids(nonempty)):
-        new_indexes = _load_indexes(blobs, layout.shards, thread_count)
+        new_indexes = load_indexes(blobs, layout.shards, thread_count)
         gaps, _ = score_vectors(new_indexes, reader, removed_ids, thread_count, top_count=1)
         retraction_gap += float(np.nanmax(gaps))
     filter_threshold = (result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
@@ -18,6 +19,7 @@ FAN_IN = 4  # equals refbank.coreset.FAN_IN, whose import loads Numba
 MAX_TASK_VALUE_COUNT = 2**24
 # The exact reduction hardly divides, so a larger merge leaves its reduction to the root.
 MAX_REDUCED_VALUE_COUNT = 2**24
+MAX_TASK_PAIR_COUNT = 2**35  # of new rows and bank rows; a few seconds on one core
 
 
 class Leaf(msgspec.Struct, frozen=True, array_like=True):
@@ -47,18 +49,31 @@ class MergeTask(msgspec.Struct, frozen=True, kw_only=True):
     leaves: tuple[Leaf, ...]
     max_reduced_count: int = 2**62  # rows of one merge; release 0.5.0 sends no limit
 
+    @property
+    def may_reduce(self) -> bool:
+        """Otherwise its merges only unite their input."""
+        return self.capacity < self.max_reduced_count
+
+    def count_rows(self) -> int:
+        return sum(leaf.row_count for leaf in self.leaves)
+
     def list_blobs(self) -> list[str]:
         """Return the contribution blobs that the task reads."""
         return [leaf.blob for leaf in self.leaves]
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class TaskTree:
     task: MergeTask
     children: tuple[TaskTree, ...] = ()
 
-    def count_tasks(self) -> int:
-        return 1 + sum(child.count_tasks() for child in self.children)
+    @functools.cached_property
+    def height(self) -> int:
+        return max((child.height + 1 for child in self.children), default=0)
+
+    def list_subtrees(self) -> list[TaskTree]:
+        """Return them in post-order, which ends with this tree."""
+        return [*(tree for child in self.children for tree in child.list_subtrees()), self]
 
 
 def plan_merge_tasks(
@@ -89,8 +104,10 @@ def plan_merge_tasks(
             leaves=tuple(subset),
             max_reduced_count=MAX_REDUCED_VALUE_COUNT // part_type.dimension,
         )
-        value_count = part_type.dimension * sum(leaf.row_count for leaf in subset)
-        if len(subset) == 1 or value_count <= MAX_TASK_VALUE_COUNT:
+        row_count, bank_row_count = task.count_rows(), base.row_count if base else 0
+        is_small = part_type.dimension * row_count <= MAX_TASK_VALUE_COUNT
+        is_small &= row_count * bank_row_count <= MAX_TASK_PAIR_COUNT
+        if len(subset) == 1 or is_small or not (bank_row_count or task.may_reduce):
             return TaskTree(task)
         child_size = 1
         while child_size * FAN_IN < len(subset):

@@ -19,6 +19,7 @@ from refbank.banks.contributions import (
     read_contribution,
 )
 from refbank.banks.segments import encode_segment_header
+from refbank.banks.tasks import Leaf
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.search.cpu.runtime.compiler import compile_cached
 from refbank.search.cpu.runtime.threads import run_in_ranges
@@ -122,6 +123,17 @@ class VectorReader:
 
         run_in_ranges(read_range, len(order), _MIN_THREAD_ROW_COUNT, self._thread_count)
         return vectors
+
+    def list_leaves(self, vector_ids: VectorIds) -> list[Leaf]:
+        """Return the contributions that hold the ascending `vector_ids`."""
+        leaves: list[Leaf] = []
+        for table in self._tables:
+            first_ids = table["first_vector_id"]
+            bounds = vector_ids.searchsorted([first_ids, first_ids + table["row_count"]])
+            rows = table[bounds[0] < bounds[1]]
+            columns = (rows[n].tolist() for n in ("first_vector_id", "row_count", "digest_key"))
+            leaves += map(Leaf, (blob.tobytes().hex() for blob in rows["blob"]), *columns)
+        return leaves
 
     def _read_rows(
         self, table: ContributionTable, vector_ids: VectorIds, output: Vectors, positions: VectorIds

@@ -92,7 +92,7 @@ def _wait_with_progress(
                     merge = client.get_merge_progress(receipt.part_type, timeout_seconds=1.0)
                     merged_count = merge.fraction * (total_count - published_count)
                     shown_count = max(shown_count, published_count + merged_count)
-                    description = f"Merging: {format_value(merge.step)}"
+                    description = f"Merging: {format_value(merge.describe())}"
                     progress.update(task, completed=shown_count, description=description)
         version = max(version, waiting.result())
         published_count += receipt.row_count

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.coreset.searches import IndexedRows, RowSet, Search, Searcher
+from refbank.coreset.sources import VectorSource
 from refbank.coreset.state import Assignments, find_positions
 from refbank.search import ExactIndex
 from refbank.vectors import VectorIds
@@ -38,8 +39,10 @@ class _Segment:
 
 
 class BankIndexes:
-    def __init__(self, indexes: Sequence[ExactIndex], searcher: Searcher) -> None:
-        self.searcher, self._segments = searcher, list[_Segment]()
+    def __init__(
+        self, indexes: Sequence[ExactIndex], source: VectorSource, searcher: Searcher
+    ) -> None:
+        self._source, self.searcher, self._segments = source, searcher, list[_Segment]()
         for index in indexes:
             ids = index.get_row_ids()
             self._segments.append(_Segment(ids, 0, RowSet(IndexedRows(ids, index=index), ids[:0])))
@@ -92,7 +95,9 @@ class BankIndexes:
             groups.append(group := np.flatnonzero(firsts == first))
             row_sets = tuple(segment.get_row_set(len(ids)) for segment in segments[first:])
             searches.append(Search(row_sets, ids[group], bounds[group], excludes_self))
-        for group, found in zip(groups, self.searcher.run_searches(searches), strict=True):
+        for group, found in zip(
+            groups, self.searcher.run_searches(searches, self._source), strict=True
+        ):
             is_nearer = found.distances < bounds[group]
             bounds[group[is_nearer]] = found.distances[is_nearer]
             covering_ids[group[is_nearer]] = found.vector_ids[is_nearer]

@@ -95,7 +95,7 @@ def repair_bank(
     """
     retracted_ids = np.asarray(retracted_vector_ids, np.int64)
     _check_arguments(state, new_distances, new_nearest_ids, retracted_ids, capacity, epsilon)
-    searcher = searcher or LocalSearcher(source, thread_count)
+    searcher = searcher or LocalSearcher(thread_count)
     bank = WorkingBank(state, bank_indexes, source, write_run, thread_count, searcher)
     if not np.array_equal(indexed_ids := bank.indexes.get_row_ids(), state.get_member_ids()):
         raise RefbankError(
@@ -148,7 +148,7 @@ def recompute_state(
     member_ids = index.get_row_ids()
     members = Members.create_free(len(member_ids))._replace(vector_ids=member_ids)
     state = replace(CoverageState.create_empty(), members=members)
-    searcher = LocalSearcher(source, thread_count)
+    searcher = LocalSearcher(thread_count)
     bank = WorkingBank(state, [index], source, write_run, thread_count, searcher)
     if len(retracted_vector_ids):
         bank.retract_vectors(retracted_vector_ids)

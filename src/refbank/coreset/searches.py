@@ -32,6 +32,14 @@ class IndexedRows:
     query_count: float = np.inf  # expected; it selects how much the build trains
     index: ExactIndex | None = None  # if it exists already
 
+    def build_index(self, source: VectorSource, thread_count: int) -> ExactIndex:
+        return ExactIndex.build(
+            source.read_vectors(self.vector_ids),
+            row_ids=self.vector_ids,
+            thread_count=thread_count,
+            expected_query_count=self.query_count,
+        )
+
 
 class RowSet(NamedTuple):
     rows: IndexedRows
@@ -64,7 +72,7 @@ class Neighbors(NamedTuple):
 
 
 class Searcher(Protocol):
-    def run_searches(self, searches: Sequence[Search]) -> list[Neighbors]: ...
+    def run_searches(self, searches: Sequence[Search], source: VectorSource) -> list[Neighbors]: ...
 
 
 class _CachedIndex(NamedTuple):
@@ -74,21 +82,14 @@ class _CachedIndex(NamedTuple):
 
 
 class LocalSearcher:
-    """The caller may replace `source` by another one with the same vectors."""
-
-    def __init__(self, source: VectorSource, thread_count: int) -> None:
-        self.source, self._thread_count = source, thread_count
+    def __init__(self, thread_count: int) -> None:
+        self._thread_count = thread_count
         self._indexes: WeakKeyDictionary[IndexedRows, _CachedIndex] = WeakKeyDictionary()
 
-    def _prepare_index(self, row_set: RowSet) -> ExactIndex:
+    def _prepare_index(self, row_set: RowSet, source: VectorSource) -> ExactIndex:
         rows, removed_ids = row_set
         if (cached := self._indexes.get(rows)) is None:
-            index = rows.index or ExactIndex.build(
-                self.source.read_vectors(rows.vector_ids),
-                row_ids=rows.vector_ids,
-                thread_count=self._thread_count,
-                expected_query_count=rows.query_count,
-            )
+            index = rows.index or rows.build_index(source, self._thread_count)
             cached = _CachedIndex(index, removed_ids[:0], index)
         index, count = cached.remaining, len(cached.removed_ids)
         if not np.array_equal(removed_ids[:count], cached.removed_ids):
@@ -101,11 +102,11 @@ class LocalSearcher:
         self._indexes[rows] = _CachedIndex(cached.complete, removed_ids, index)
         return index
 
-    def run_searches(self, searches: Sequence[Search]) -> list[Neighbors]:
-        return [self.run_search(search) for search in searches]
+    def run_searches(self, searches: Sequence[Search], source: VectorSource) -> list[Neighbors]:
+        return [self.run_search(search, source) for search in searches]
 
-    def run_search(self, search: Search) -> Neighbors:
-        indexes = [self._prepare_index(row_set) for row_set in search.row_sets]
+    def run_search(self, search: Search, source: VectorSource) -> Neighbors:
+        indexes = [self._prepare_index(row_set, source) for row_set in search.row_sets]
         count, thread_count = len(search.vector_ids), self._thread_count
         if not (indexes and count):
             return Neighbors(np.full(count, np.inf), np.full(count, -1))
@@ -114,7 +115,7 @@ class LocalSearcher:
             return Neighbors._make(
                 search_indexes(
                     indexes,
-                    self.source.read_vectors(batch.vector_ids),
+                    source.read_vectors(batch.vector_ids),
                     upper_bounds=batch.bounds,
                     excluded_row_ids=batch.vector_ids if batch.excludes_self else None,
                     thread_count=thread_count,

@@ -49,7 +49,7 @@ def select_separated(
         rows = IndexedRows(ids[active], len(active) * (1 if first_rows else _QUERIES_PER_ROW))
         first_rows, bounds = first_rows or rows, candidates.distances[active]
         search = Search((RowSet(rows, ids[:0]),), rows.vector_ids, bounds, excludes_self=True)
-        [found] = searcher.run_searches([search])
+        [found] = searcher.run_searches([search], source)
         is_nearer = found.distances < bounds
         distances[active] = np.where(is_nearer, found.distances, bounds)
         nearest_ids[active] = np.where(is_nearer, found.vector_ids, candidates.covering_ids[active])

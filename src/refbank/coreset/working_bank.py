@@ -47,7 +47,7 @@ class WorkingBank:
     ) -> None:
         self.source, self.thread_count = source, thread_count
         self.members = MemberTable(state.members)
-        self.indexes = BankIndexes(indexes, searcher)
+        self.indexes = BankIndexes(indexes, source, searcher)
         self.resident = Assignments.concatenate([state.resident])
         self._scored_epochs = np.full(len(self.resident.vector_ids), NEVER_SCORED, np.int32)
         self._cells = cells.CellStore(state, self.members, write_run)

@@ -274,3 +274,10 @@ class MergeProgress(msgspec.Struct, frozen=True, kw_only=True):
 
     step: str = "waiting"  # for people; also if no merge runs
     fraction: float = 0.0  # of the work, not of the time
+    row_count: int | None = None  # of the draft so far
+    inserted_count: int | None = None  # of those rows, by this merge
+    radius: float | None = None  # at which rows now enter; it falls to the coverage radius
+
+    def describe(self) -> str:
+        rows = "" if self.row_count is None else f", {self.row_count:,} rows"
+        return self.step + rows + (f", radius {self.radius:.4g}" if self.radius else "")

@@ -12,13 +12,15 @@ from aiohttp import web
 
 from refbank.banks.contributions import may_hold_uploads
 from refbank.banks.packing import summarize_packs
-from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, UnavailableError
+from refbank.formats import DECODE_ERRORS
 from refbank.protocol.limits import validate_digest
 from refbank.server.api.requests import (
     BINARY_TYPE,
     CREDENTIAL_KEY,
     create_json_response,
     parse_parameters,
+    read_body,
     read_message,
 )
 from refbank.server.api.routes import NODES, Endpoint, Handler
@@ -37,7 +39,7 @@ from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
 from refbank.server.concurrency import start_background_task
 from refbank.server.identity.poller import IDENTITY_PATH
 from refbank.server.merging.compaction_space import SpaceRequest
-from refbank.server.merging.tree_tasks import TaskRequest
+from refbank.server.merging.tree_tasks import SubtaskRequest, TaskRequest
 from refbank.server.node import Node
 from refbank.server.scoring.placement import StageRequest
 
@@ -70,6 +72,7 @@ class InternalApi:
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
             Endpoint("GET", part_type + "/packs", self.list_packs, NODES),
             Endpoint("POST", part_type + "/merge-tasks", self.run_merge_task, NODES),
+            Endpoint("POST", part_type + "/merge-subtasks", self.run_merge_subtask, NODES),
             Endpoint("PUT", part_type + "/compaction", self.store_compaction, NODES),
             Endpoint("PUT", part_type + "/disk-reservation", self.reserve_space, NODES),
             Endpoint("PUT", part_type + "/staged", self.stage_version, NODES),
@@ -194,6 +197,16 @@ class InternalApi:
         message = await read_message(request, TaskRequest, _MAX_MESSAGE_BYTES)
         task = self._node.tree_runner.run_task(await self._open_archive(request), message)
         return web.Response(text=await self._node.disk.watch_merge_step(task))
+
+    async def run_merge_subtask(self, request: web.Request) -> web.Response:
+        try:
+            body = await read_body(request, _MAX_MESSAGE_BYTES)
+            message = msgspec.msgpack.decode(body, type=SubtaskRequest)
+        except DECODE_ERRORS as error:
+            raise InvalidInputError(f"invalid subtask: {error}") from error
+        subtask = self._node.tree_runner.run_subtask(await self._open_archive(request), message)
+        result = await self._node.disk.watch_merge_step(subtask)
+        return web.Response(body=msgspec.msgpack.encode(result))
 
     async def stage_version(self, request: web.Request) -> web.Response:
         message = await read_message(request, StageRequest)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import time
 from dataclasses import dataclass
 
@@ -16,6 +17,7 @@ from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging.compaction_space import CompactionSpace
+from refbank.server.merging.divided_merge import DividedMerge
 from refbank.server.merging.progress import MergeTracker
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.scoring.placement import Placement
@@ -81,18 +83,12 @@ class DraftBuilder:
             return False
         return True
 
-    async def _run_tree(self, new: Tail, base: Manifest | None) -> list[str]:
+    async def _run_tree(self, merge: DividedMerge, new: Tail, base: Manifest | None) -> list[str]:
         await self.archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
         tree = plan_merge_tasks(
             self.part_type, base, new.contributions, new.retracted_ids, self._min_vector_id
         )
-        if not tree:
-            return []
-        segments = [d for shard in base.shards for d in shard.list_blobs()] if base else []
-        bank_blobs = [base.digest, *segments] if base else []
-        return await self.services.tree_runner.run_tree(
-            self.archive, tree, bank_blobs, self.head_version, self.tracker
-        )
+        return await merge.run_tree(tree) if tree else []
 
     async def build_draft(
         self,
@@ -104,33 +100,37 @@ class DraftBuilder:
     ) -> Manifest:
         """Return `base` with `new` applied. With `recompute`, the whole history is scored again."""
         archive, services = self.archive, self.services
-        task_outputs = [] if recompute else await self._run_tree(new, base)
-        self.tracker.log_step("ran the merge tree", row_count=new.row_count)
-        trigger_failpoint("publish-after-tree")
-        self.tracker.start_step("certifying")
-        may_compact = await self._reserve_bases(new, has_slow_withdrawals)
-        draft: Manifest = await archive.fetcher.run_with_blobs(
-            lambda: services.workers.run_function(
-                archive.name,
-                "refbank.banks.merging:build_draft",
-                archive.store.directory,
-                self.part_type,
-                base,
-                self.version,
-                new.contributions,
-                new.retractions,
-                task_outputs,
-                time.time(),
-                services.thread_count,
-                withdrawals=new.withdrawals,
-                removals=new.removals,
-                records=new.records,
-                recompute=recompute,
-                compaction=self.compaction,
-                may_compact=may_compact,
-                duplicate_radius=self.duplicate_radius,
-                min_vector_id=self._min_vector_id,
+        merge = DividedMerge(services.tree_runner, archive, base, self.head_version, self.tracker)
+        with contextlib.closing(merge):
+            task_outputs = [] if recompute else await self._run_tree(merge, new, base)
+            self.tracker.log_step("ran the merge tree", row_count=new.row_count)
+            trigger_failpoint("publish-after-tree")
+            self.tracker.start_step("certifying")
+            may_compact = await self._reserve_bases(new, has_slow_withdrawals)
+            draft: Manifest = await archive.fetcher.run_with_blobs(
+                lambda: services.workers.run_function(
+                    archive.name,
+                    "refbank.banks.merging:build_draft",
+                    archive.store.directory,
+                    self.part_type,
+                    base,
+                    self.version,
+                    new.contributions,
+                    new.retractions,
+                    task_outputs,
+                    time.time(),
+                    services.thread_count,
+                    withdrawals=new.withdrawals,
+                    removals=new.removals,
+                    records=new.records,
+                    recompute=recompute,
+                    compaction=self.compaction,
+                    may_compact=may_compact,
+                    duplicate_radius=self.duplicate_radius,
+                    min_vector_id=self._min_vector_id,
+                    group=merge.create_worker_group(),
+                    answer_request=merge.answer_worker,
+                )
             )
-        )
         await archive.collector.protect_blobs(draft.list_blobs(), self.head_version)
         return draft

@@ -18,6 +18,7 @@ import secrets
 import time
 
 from refbank.errors import NotFoundError, UnavailableError
+from refbank.failpoints import wait_at_failpoint
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.merging.decisions import LEASE_SECONDS
@@ -49,6 +50,7 @@ class Lease:
 
         With `is_late`, its holder may have renewed it since.
         """
+        await wait_at_failpoint("merge-lease")
         expected = (replaced.value if is_late else replaced.revision) if replaced else 0
         result = await self._coordinator.transact(
             conditions={self._key: expected},

@@ -6,21 +6,34 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
+from msgspec.structs import replace
+
+from refbank.banks.subtasks import DraftProgress
 from refbank.lateness import GRACE_SECONDS, Deadline
 from refbank.protocol.ledger import MergeProgress
 from refbank.server.merging.decisions import should_raise_priority
 from refbank.server.workers.cpu_usage import CpuSample
 
-# The fraction at which each step starts; an import spends most of its time in the first two.
-_STARTS = {"reducing": 0.05, "certifying": 0.6, "replicating": 0.9, "loading": 0.95}
+# The fraction at which each step starts.
+_STARTS = {
+    "reducing": 0.05,
+    "certifying": 0.2,
+    "indexing": 0.75,
+    "replicating": 0.9,
+    "loading": 0.95,
+}
 _SPEED_WINDOW_SECONDS = 5.0
 _SAMPLE_LIFETIME_SECONDS = 2.0  # A running call is sampled each second.
 # Raising the priority restarts the call, so a short lack of CPU time must not do it to a long one.
 _MAX_DISCARDED_PER_STARVED_SECOND = 4.0
 
 logger = logging.getLogger(__name__)
+
+
+def _interpolate_steps(step: str, next_step: str, share: float) -> float:
+    return _STARTS[step] + share * (_STARTS[next_step] - _STARTS[step])
 
 
 class MergeTracker:
@@ -57,7 +70,7 @@ class MergeTracker:
 
     def start_step(self, step: str, expected_seconds: float | None = None) -> None:
         """`expected_seconds` is for a step that no worker runs."""
-        self.progress = MergeProgress(step=step, fraction=_STARTS[step])
+        self.progress = replace(self.progress, step=step, fraction=_STARTS[step])
         self._step_work_seconds = self._step_starved_seconds = 0.0
         if expected_seconds is not None:
             self._starved_at = -math.inf
@@ -81,21 +94,23 @@ class MergeTracker:
             for deadline, lead_seconds in leads.items():
                 deadline.late_at = time.monotonic() + min(lead_seconds, GRACE_SECONDS)
 
-    def start_tree(self, task_count: int) -> Callable[[], None]:
-        """Return the function to call after each of the tree's tasks."""
-        finished_count, start, end = -1, _STARTS["reducing"], _STARTS["certifying"]
+    def record_tree(self, finished_count: int, task_count: int) -> None:
+        """Call it before each of the tree's tasks on this node."""
+        self._step_work_seconds = self._step_starved_seconds = 0.0
+        self.progress = MergeProgress(
+            step=f"reducing, {finished_count} of {task_count} tasks done",
+            fraction=_interpolate_steps("reducing", "certifying", finished_count / task_count),
+        )
 
-        def record_task() -> None:
-            nonlocal finished_count
-            finished_count += 1
-            self._step_work_seconds = self._step_starved_seconds = 0.0
-            self.progress = MergeProgress(
-                step=f"reducing, {finished_count} of {task_count} tasks done",
-                fraction=start + (end - start) * finished_count / task_count,
-            )
-
-        record_task()
-        return record_task
+    def record_draft(self, draft: DraftProgress, capacity: int) -> None:
+        share = 1.0 if draft.is_certified else min(draft.inserted_count / capacity, 1.0)
+        self.progress = MergeProgress(
+            step="indexing" if draft.is_certified else "certifying",
+            fraction=_interpolate_steps("certifying", "indexing", share),
+            row_count=draft.row_count,
+            inserted_count=draft.inserted_count,
+            radius=draft.radius if math.isfinite(draft.radius) else None,
+        )
 
     def record_sample(self, sample: CpuSample) -> None:
         self._work_seconds += sample.work_seconds

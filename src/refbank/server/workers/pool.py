@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
@@ -20,8 +20,9 @@ import psutil
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Problem
 from refbank.server.concurrency import start_background_task
+from refbank.server.workers.channel import LENGTH_BYTES, Request, encode_message
 from refbank.server.workers.cpu_usage import CpuSample, CpuSampler
-from refbank.server.workers.priority import NICENESS, IdlePriority
+from refbank.server.workers.priority import NICENESS, IdlePriority, can_leave_idle_priority
 from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile
 from refbank.system.memory import read_total_memory_bytes
@@ -29,6 +30,8 @@ from refbank.system.memory import read_total_memory_bytes
 _IDLE_SECONDS = 90.0
 _MAX_STOPPED_SECONDS = 5
 _MAX_BLOCKED_SECONDS = 180  # without CPU time, as on a hung disk
+_MAX_OPTIONAL_STARVED_SECONDS = 5  # It holds a slot, which this node's own merges may need.
+_LONG_CALL_SECONDS = 2.0
 _MEMORY_BYTES_PER_WORKER = 6 * 2**30
 _PROBLEM_SECONDS = 900.0  # for which the status lists a worker that ran out of memory
 
@@ -39,6 +42,14 @@ class CallSupervisor(Protocol):
     is_urgent: bool  # They then compete with scoring, at the node's own priority.
 
     def record_sample(self, sample: CpuSample) -> None: ...
+
+
+@dataclass(frozen=True)
+class _Call:
+    request: bytes
+    supervisor: CallSupervisor | None
+    answer_request: Callable[[Any], Awaitable[Any]] | None
+    is_optional: bool
 
 
 @dataclass
@@ -70,22 +81,28 @@ class _Worker:
             deletion = asyncio.to_thread(path.unlink, missing_ok=True)
             start_background_task(deletion, "deleting a partial blob")
 
-    async def call_function(self, request: bytes) -> Any:
-        assert self.process.stdin is not None and self.process.stdout is not None
-        self.process.stdin.write(len(request).to_bytes(8, "little") + request)
+    async def call_function(self, call: _Call) -> Any:
+        stdin, stdout = self.process.stdin, self.process.stdout
+        assert stdin is not None and stdout is not None
+        stdin.write(call.request)
         try:
-            size = int.from_bytes(await self.process.stdout.readexactly(8), "little")
-            return pickle.loads(await self.process.stdout.readexactly(size))
+            while True:
+                size = int.from_bytes(await stdout.readexactly(LENGTH_BYTES), "little")
+                message = pickle.loads(await stdout.readexactly(size))
+                if not isinstance(message, Request):
+                    return message
+                assert call.answer_request is not None
+                stdin.write(encode_message(await call.answer_request(message.content)))
         except asyncio.IncompleteReadError as error:
             if await self.process.wait() == -signal.SIGKILL and not self.was_killed_by_pool:
                 raise MemoryError("the system killed it") from error
             raise UnavailableError("the merge worker exited") from error
 
-    async def watch_progress(
-        self, take_sample: Callable[[], CpuSample], supervisor: CallSupervisor | None
-    ) -> None:
-        """Kill the worker if it is frozen, or if its call needs a higher priority."""
+    async def watch_progress(self, take_sample: Callable[[], CpuSample], call: _Call) -> None:
+        """Kill the worker if it is frozen, or if its call needs a higher priority or idle cores."""
         idle_seconds, active_cpu_seconds, priority = 0, 0.0, IdlePriority(self.process.pid)
+        supervisor, starved_seconds = call.supervisor, 0
+        priority.set_idle(call.is_optional and can_leave_idle_priority())
         try:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(self.process.pid)
@@ -93,8 +110,12 @@ class _Worker:
                     await asyncio.sleep(1.0)
                     idle_seconds += 1
                     self.partial_paths = self._list_partial_files() or self.partial_paths
-                    cpu_seconds = take_sample().cpu_seconds
-                    if not self.is_urgent:
+                    sample = take_sample()
+                    cpu_seconds = sample.cpu_seconds
+                    starved_seconds = starved_seconds + 1 if sample.is_starved else 0
+                    if call.is_optional and starved_seconds >= _MAX_OPTIONAL_STARVED_SECONDS:
+                        break
+                    if not (self.is_urgent or call.is_optional):
                         priority.record_sample(cpu_seconds)
                     if (active_cpu_seconds := active_cpu_seconds + cpu_seconds) > 0.05:
                         idle_seconds, active_cpu_seconds = 0, 0.0
@@ -121,6 +142,9 @@ class WorkerPool:
         self._slots = asyncio.Semaphore(self._slot_count)
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []
+        self._started_at: dict[
+            int, float
+        ] = {}  # of the running calls that are not optional, by process
         self._core_count = count_available_cores()
         self.supervisors: dict[str, CallSupervisor] = {}  # by part type
         # By part type and function, until that call succeeds.
@@ -129,6 +153,12 @@ class WorkerPool:
     @property
     def is_full(self) -> bool:
         return self._slots.locked()
+
+    def has_spare_worker(self, part_type: str) -> bool:
+        """Return whether an optional call would delay none of this node's own work."""
+        long_since = time.monotonic() - _LONG_CALL_SECONDS
+        has_long_call = any(started_at < long_since for started_at in self._started_at.values())
+        return not (self.is_full or has_long_call or part_type in self.supervisors)
 
     @property
     def has_waiting_part_type(self) -> bool:
@@ -164,22 +194,22 @@ class WorkerPool:
         )
         return _Worker(process, is_urgent)
 
-    async def _call_worker(
-        self, worker: _Worker, request: bytes, supervisor: CallSupervisor | None
-    ) -> Any:
+    async def _call_worker(self, worker: _Worker, call: _Call) -> Any:
         def take_sample() -> CpuSample:
             sample = sampler.take_sample()
-            if supervisor is not None:
-                supervisor.record_sample(sample)
+            if call.supervisor is not None:
+                call.supervisor.record_sample(sample)
             return sample
 
         try:
             sampler = CpuSampler(worker.process.pid, self._core_count)
         except psutil.NoSuchProcess as error:
             raise UnavailableError("the merge worker exited") from error
-        watchdog = asyncio.create_task(worker.watch_progress(take_sample, supervisor))
+        watchdog = asyncio.create_task(worker.watch_progress(take_sample, call))
+        if not call.is_optional:
+            self._started_at[worker.process.pid] = time.monotonic()
         try:
-            if isinstance(result := await worker.call_function(request), MemoryError):
+            if isinstance(result := await worker.call_function(call), MemoryError):
                 raise result
             with contextlib.suppress(psutil.NoSuchProcess):
                 take_sample()
@@ -189,23 +219,33 @@ class WorkerPool:
             raise
         finally:
             watchdog.cancel()
+            self._started_at.pop(worker.process.pid, None)
 
     async def run_function(
-        self, part_type: str, function_name: str, *arguments: Any, **options: Any
+        self,
+        part_type: str,
+        function_name: str,
+        *arguments: Any,
+        answer_request: Callable[[Any], Awaitable[Any]] | None = None,
+        is_optional: bool = False,
+        **options: Any,
     ) -> Any:
         """Call "module:function" in a worker. Cancellation kills the worker.
 
         The call starts again, at the normal priority, if the part type's supervisor turns urgent.
+        `answer_request` answers the function's calls of `ask_node`. Another node repeats a call
+        that `is_optional` if it is late, so it uses only idle cores, and fails without them.
         """
         async with self._part_type_locks[part_type], self._slots:
-            request = pickle.dumps((function_name, arguments, options))
-            supervisor = self.supervisors.get(part_type)
+            request = encode_message((function_name, arguments, options))
+            supervisor = None if is_optional else self.supervisors.get(part_type)
+            call = _Call(request, supervisor, answer_request, is_optional)
             while True:
                 worker = await self._take_worker(
                     part_type, bool(supervisor and supervisor.is_urgent)
                 )
                 try:
-                    result = await self._call_worker(worker, request, supervisor)
+                    result = await self._call_worker(worker, call)
                     break
                 except MemoryError as error:
                     self._out_of_memory_at[part_type, function_name] = time.monotonic()

@@ -9,6 +9,7 @@ from refbank.testing.faults import (
     channel_faults,
     combined_faults,
     disk_faults,
+    divided_merge_faults,
     identity_faults,
     membership_faults,
     metadata_faults,
@@ -65,6 +66,10 @@ _PORTABLE_FAULTS: list[Fault] = [
     membership_faults.kill_all_during_replacement,
     combined_faults.combine_minority_faults,
     combined_faults.combine_faults_without_recovery,
+]
+_DIVIDED_MERGE_FAULTS: list[Fault] = [
+    divided_merge_faults.kill_node_in_divided_merge,
+    divided_merge_faults.pause_node_in_divided_merge,
 ]
 _OPERATOR_FAULTS: list[Fault] = [
     operator_faults.resize_while_merger_dies,
@@ -153,6 +158,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         ([snapshot_faults.restore_snapshots_with_pending_writes], is_current),
         ([membership_faults.restore_disk_of_earlier_membership], is_current),
         (_OPERATOR_FAULTS, is_current),
+        (_DIVIDED_MERGE_FAULTS, is_current),
         (_NODE_ROW_FAULTS, is_current),
         (_ETCD_FAULTS, has_etcd),
         (_SQLITE_FAULTS, not has_etcd and is_current),

@@ -14,6 +14,7 @@ from typing import Literal
 import refbank
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.disk_faults import restart_with_empty_disks
+from refbank.testing.faults.divided_merge_faults import SUBTASK_FAILPOINT
 from refbank.testing.faults.testbed import FaultTestbed
 
 _CALL_PATTERN = re.compile(r'trigger_failpoint\("([\w-]+)"\)')
@@ -42,7 +43,7 @@ def list_failpoints() -> list[Failpoint]:
         Failpoint(name)
         for path in sorted(package_directory.rglob("*.py"))
         for name in _CALL_PATTERN.findall(path.read_text())
-        if name not in _LINE_FAILPOINTS and not name.startswith("promotion-")
+        if name not in {*_LINE_FAILPOINTS, SUBTASK_FAILPOINT} and not name.startswith("promotion-")
     ]
 
 

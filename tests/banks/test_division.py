@@ -1,0 +1,106 @@
+"""A draft is the same whichever nodes compute its subtasks."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from refbank.banks import division, subtask_worker, tasks
+from refbank.banks.shard_cache import retain_shards
+from refbank.banks.subtasks import IndexSubtask, SearchSubtask, Subtask, SubtaskResult
+from refbank.banks.verify import verify_version
+from refbank.coreset import bank_indexes, selection
+from refbank.storage.blobs import BlobStore
+
+
+class RandomGroup:
+    """Runs some subtasks on the blobs of another directory, with another number of threads."""
+
+    node_count = 3
+
+    def __init__(self, publisher, directory, seed):
+        self._blobs, self._directory = publisher.store.blobs, directory
+        self._other_blobs, self._rng = BlobStore(directory / "blobs"), np.random.default_rng(seed)
+        self.remote_bodies, self.progress = [], []
+
+    def _run_remotely(self, subtask):
+        for digest in self._other_blobs.find_missing(self._blobs.list_digests()):
+            self._other_blobs.write(self._blobs.read_chunks(digest))
+        if self._rng.random() < 0.1:  # Its worker has restarted.
+            subtask_worker.drop_temporary_indexes()
+            retain_shards([])
+        result = subtask_worker.run_subtask(self._directory, subtask.body, 2)
+        assert result.answers(subtask)
+        for digest in result.blobs:
+            self._blobs.write(self._other_blobs.read_chunks(digest))
+        self.remote_bodies.append(
+            msgspec.msgpack.decode(subtask.body, type=SearchSubtask | IndexSubtask)
+        )
+        return result.body
+
+    def run_subtasks(self, subtasks, run_locally):
+        is_remote = self._rng.random(len(subtasks)) < 0.7
+        for index in np.flatnonzero(~is_remote).tolist():
+            run_locally(index)
+        return {i: self._run_remotely(subtasks[i]) for i in np.flatnonzero(is_remote).tolist()}
+
+    def report_progress(self, progress):
+        self.progress.append(progress)
+
+
+@pytest.fixture(autouse=True)
+def treat_small_input_as_large(monkeypatch):
+    monkeypatch.setattr(tasks, "MAX_REDUCED_VALUE_COUNT", 8 * 100)
+    monkeypatch.setattr(selection, "MAX_ORDERED_COUNT", 32)
+    monkeypatch.setattr(bank_indexes, "MIN_KEPT_ROW_COUNT", 32)
+    monkeypatch.setattr(division, "MIN_QUERIES_PER_THREAD", 16)
+    monkeypatch.setattr(division, "MIN_BASE_VALUE_COUNT", 1)
+
+
+def publish_history(publisher):
+    """A first version, a large later one, a retraction, and a draft on a draft."""
+    first = [publisher.create_contribution(200) for _ in range(6)]
+    manifests = [publisher.publish_version(first)]
+    shifted = [publisher.create_contribution(1 + publisher.rng.random((300, 8)) * 4) for _ in "ab"]
+    manifests.append(publisher.publish_version(shifted))
+    manifests.append(publisher.publish_version(retracted=first[:2]))
+    draft = publisher.build_draft([publisher.create_contribution(500)])
+    manifests.append(publisher.publish_version([publisher.create_contribution(500)], base=draft))
+    return [*manifests, publisher.publish_version(retracted=shifted[:1], recompute=True)]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_versions_do_not_depend_on_the_nodes_that_computed_them(create_publisher, tmp_path, seed):
+    expected = publish_history(create_publisher("alone", capacity=500))
+    publisher = create_publisher("divided", capacity=500)
+    publisher.group = group = RandomGroup(publisher, tmp_path / "other", seed)
+    manifests = publish_history(publisher)
+    assert [item.digest for item in manifests] == [item.digest for item in expected]
+    assert verify_version(publisher.store, manifests[-1], 1).passed
+    searches = [body for body in group.remote_bodies if isinstance(body, SearchSubtask)]
+    assert 0 < len(searches) < len(group.remote_bodies)
+    assert {isinstance(rows, int) for body in searches for rows in body.row_sets} == {True, False}
+
+
+def test_progress_rises_in_rows_and_ends_at_the_coverage_radius(create_publisher, tmp_path):
+    publisher = create_publisher(capacity=500)
+    publisher.group = group = RandomGroup(publisher, tmp_path / "other", 0)
+    manifest = publisher.publish_random_rows(*[200] * 6)
+    row_counts = [progress.row_count for progress in group.progress]
+    assert row_counts == sorted(row_counts) and len(set(row_counts)) > 3
+    last = group.progress[-1]
+    assert (last.row_count, last.radius, last.is_certified) == (500, manifest.coverage_radius, True)
+    assert manifest.level_radii == (0.0, manifest.coverage_radius)
+
+
+@pytest.mark.parametrize("counts", [[5], [100_000], [0, 70_000, 3, 900]])
+def test_ranges_cover_each_query_once(counts):
+    covered = [[] for _ in counts]
+    for index, queries in division.split_queries(counts, 5, 2):
+        covered[index] += range(counts[index])[queries]
+    assert covered == [list(range(count)) for count in counts]
+
+
+def test_a_result_that_was_altered_or_answers_another_subtask_is_recognized():
+    result = SubtaskResult.create(b"first", b"distances")
+    assert result.answers(Subtask([], b"first")) and not result.answers(Subtask([], b"second"))
+    assert not msgspec.structs.replace(result, body=b"distancez").answers(Subtask([], b"first"))

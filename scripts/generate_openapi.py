@@ -437,6 +437,16 @@ OPERATIONS = {
         VECTOR_IDS,
         query=versions.RemovalQuery,
     ),
+    "store_extractor": Operation(
+        "Store the model whose BLAKE3 digest the part type's extractor_id names; return that ID.",
+        str,
+        Content("An ONNX model."),
+    ),
+    "read_extractor": Operation(
+        "Read one page of the part type's ONNX model.",
+        Content(f"The bytes from offset, {PAGE}."),
+        query=versions.PageQuery,
+    ),
     "read_blob": Operation(
         "Read one page of a stored blob.",
         Content(f"The bytes from offset, {PAGE}."),

@@ -9,6 +9,7 @@ from aiohttp import web
 from generate_openapi import Content, DocumentBuilder, add_integer_formats, create_components
 
 from refbank.station.service.api import MAX_BODY_BYTES, OPERATIONS, Operation
+from refbank.station.service.application import HEALTH_PATH
 from refbank.station.service.bodies import MAX_SPOOLED_BYTES, MULTIPART_TYPE
 from refbank.station.service.config import DEFAULT_PORT
 
@@ -16,13 +17,16 @@ OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/station/service/openapi.j
 ENCODING = "a .npy array, or raw floats with the parameter shape"
 EXPORT = Content("A calibration export.", "application/zip")
 BODIES = {
-    "patches": (MAX_BODY_BYTES, Content(f"One part, (N, C) or (H, W, C): {ENCODING}.")),
+    "patches": (
+        MAX_BODY_BYTES,
+        Content(f"One image, or its patches, (N, C) or (H, W, C): {ENCODING}."),
+    ),
     "export": (MAX_SPOOLED_BYTES, EXPORT),
     "parts": (
         MAX_SPOOLED_BYTES,
         (
             Content(f"One array whose first axis counts the parts: {ENCODING}."),
-            Content(f"One field for each part: {ENCODING}.", MULTIPART_TYPE),
+            Content(f"One field for each part: an image, {ENCODING}.", MULTIPART_TYPE),
         ),
     ),
 }
@@ -34,6 +38,19 @@ PARAMETER_DESCRIPTIONS = {
     "above_threshold_only": "Compute only the distances above the threshold. The outcome is the "
     "same, and a part that passes has the score null.",
     "include_distances": "Return distances and vector_ids, which are otherwise null.",
+    "include_heat_map": "For an image, return heat_map: a PNG with the distances laid over it.",
+}
+PART_TYPE_PARAMETER = {
+    "name": "part_type",
+    "in": "query",
+    "description": "Required if the service has other_part_types.",
+    "schema": {"type": "string"},
+}
+HEALTH_OPERATION = {
+    "operationId": "confirm_health",
+    "summary": "Succeed while the service answers.",
+    "security": [],
+    "responses": {"200": {"description": "Success."}},
 }
 
 
@@ -48,6 +65,7 @@ def create_operation(builder: DocumentBuilder, operation: Operation) -> dict[str
     for parameter in parameters:
         if f"{{{parameter['name']}}}" in operation.path:
             parameter["in"] = "path"
+    parameters.append(PART_TYPE_PARAMETER)
     result = {
         "operationId": operation.handler.__name__,
         "summary": operation.handler.__doc__,
@@ -67,6 +85,7 @@ def create_document() -> dict[str, Any]:
     for operation in OPERATIONS:
         item = paths.setdefault(operation.path, {})
         item[operation.method.lower()] = create_operation(builder, operation)
+    paths[HEALTH_PATH] = {"get": HEALTH_OPERATION}
     document = {
         "openapi": "3.1.0",
         "info": {

@@ -12,6 +12,7 @@ import openapi_spec_validator
 import pytest
 
 from refbank import errors
+from refbank.protocol.extractors import compute_extractor_id
 from refbank.protocol.uploads import compute_upload_id
 from refbank.storage.packs import encode_pack_header
 from refbank.testing import LocalCluster, NodeSpec
@@ -223,6 +224,11 @@ def test_every_operation_answers_as_described(
     call("add_removals", recorded, **door)
     call("store_record_blob", b"patches", **door)
     call("add_records", call("list_records", **door)["records"], **door)
+    imaged = {"dimension": 16, "extractor_id": compute_extractor_id(b"model")}
+    call("create_part_type", imaged, part_type="imaged")
+    call("read_extractor", expected_status=404, part_type="imaged")
+    call("store_extractor", b"model", part_type="imaged")
+    assert call("read_extractor", part_type="imaged") == b"model"
     call("restore_receipt_key", public_key=call("list_receipt_keys")[0])
     call("restore_credential", issued["credential"])
     call("create_part_type", {"dimension": 16}, part_type="restored")

@@ -28,7 +28,9 @@ def station(line):
 @contextlib.asynccontextmanager
 async def serve_station(line, station):
     with ThreadPoolExecutor(1) as executor:
-        application = create_application(StationApi(station, line.directory / "s1", executor), "t")
+        application = create_application(
+            [StationApi(station, line.directory / "s1", executor)], "t"
+        )
         server, headers = test_utils.TestServer(application), {"Authorization": "Bearer t"}
         async with test_utils.TestClient(server, headers=headers) as client:
             yield client

@@ -8,23 +8,36 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import onnx
 import pytest
 from PIL import Image
 
-from refbank.client.heat_maps import ABOVE_THRESHOLD_COLOR
-
 ROOT_DIRECTORY = Path(__file__).parents[2]
+EXPORT_COMMAND = "refbank extractor export resnet50 resnet50.onnx"
 # Noise, with an offset for a bright spot or a dark image, so `make test` needs no torch.
-STAND_IN_BACKBONE = """
-import numpy as np
-from PIL import Image
-
-def extract_patches(path):
-    pixels = np.asarray(Image.open(path))
-    is_unusual = (pixels.reshape(28, 8, 28, 8).max(axis=(1, 3)) > 215) | (pixels.max() < 50)
-    rng = np.random.default_rng(pixels.sum())
-    return (rng.normal(size=(28, 28, 8)) + 9 * is_unusual[..., None]).repeat(32, axis=2)
+STAND_IN_MODEL = """
+<ir_version: 8, opset_import: ["": 17]>
+stand_in (float[1, 3, 224, 224] pixels) => (float[1, 8, 28, 28] features)
+<float bright = {0.843}, float dark = {0.2}, float offset = {9}> {
+    phases = Conv<strides = [8, 8]>(pixels, weights)
+    noise = Sin(phases)
+    gray = ReduceMax<axes = [1]>(pixels)
+    block_maxima = MaxPool<kernel_shape = [8, 8], strides = [8, 8]>(gray)
+    maximum = GlobalMaxPool(gray)
+    is_bright = Greater(block_maxima, bright)
+    is_dark = Less(maximum, dark)
+    is_unusual = Or(is_bright, is_dark)
+    shifted = Add(noise, offset)
+    features = Where(is_unusual, shifted, noise)
+}
 """
+
+
+def create_stand_in():
+    model = onnx.parser.parse_model(STAND_IN_MODEL)
+    weights = np.random.default_rng(0).normal(0, 100, (8, 3, 8, 8)).astype(np.float32)
+    model.graph.initializer.append(onnx.numpy_helper.from_array(weights, "weights"))
+    return model.SerializeToString()
 
 
 def list_code_blocks():
@@ -48,7 +61,7 @@ def run_block(language, text, directory):
 def directory(request, tmp_path):
     directory = shutil.copytree(ROOT_DIRECTORY / "examples/tutorial", tmp_path / "tutorial")
     if request.param == "stand-in":
-        (directory / "backbone.py").write_text(STAND_IN_BACKBONE)
+        (directory / "resnet50.onnx").write_bytes(create_stand_in())
     yield directory
     run_block("sh", "test ! -e refbank-cluster || refbank cluster down", directory)
 
@@ -56,14 +69,16 @@ def directory(request, tmp_path):
 def test_the_tutorial_prints_what_it_shows_and_locates_the_scratch(directory):
     output = ""
     for language, text in list_code_blocks():
+        if text.strip() == EXPORT_COMMAND and (directory / "resnet50.onnx").exists():
+            continue
         if language != "text":
             print(output := run_block(language, text, directory))
             continue
         for line, expected in zip(output.splitlines(), text.splitlines(), strict=True):
             assert line.startswith(expected), output
 
-    colors = np.asarray(Image.open(directory / "scratched-heat-map.png").resize((224, 224), 0))
-    is_red = (colors == ABOVE_THRESHOLD_COLOR).all(axis=2)
+    colors = np.asarray(Image.open(directory / "scratched-heat-map.png"), int)
+    is_red = colors[..., 0] > colors[..., 1] + 80
     assert is_red[172, 165]  # the middle of the scratch
     assert not is_red[:100].any()
     assert not is_red[:, :90].any()

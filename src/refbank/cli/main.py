@@ -21,6 +21,7 @@ COMMANDS = {
     "cluster": ("cluster:application", "Start a local cluster, or configure separate machines."),
     "node": ("node:run_node_command", "Run one node."),
     "part-type": ("part_type:application", "Create, configure, retire and delete part types."),
+    "extractor": ("extractor:application", "Export a backbone, and turn images into patches."),
     "station": ("station:application", "Serve a station over HTTP, and explain its verdicts."),
     "contribute": ("contribute:contribute_file", "Upload a file of normal vectors."),
     "score": ("score:score_file", "Score the patches in a file."),

@@ -5,6 +5,7 @@ from __future__ import annotations
 import secrets
 import sys
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -72,8 +73,13 @@ def _update_settings(client: Client, part_type: PartType, **changes: object) -> 
 @application.command("create")
 def create_part_type(
     name: PartTypeArgument,
-    dimension: Annotated[int, typer.Option(help="Length of one feature vector.")] = 256,
+    dimension: Annotated[
+        int | None, typer.Option(help="Length of one feature vector.", show_default="256")
+    ] = None,
     capacity: Annotated[int, typer.Option(help="Maximum rows in the bank.")] = DEFAULT_CAPACITY,
+    extractor: Annotated[
+        Path | None, typer.Option(help="An ONNX model, with which stations take images.")
+    ] = None,
     extractor_id: ExtractorOption = None,
     epsilon: Annotated[
         float, typer.Option(help="The certified factor is at most 2 (1 + epsilon).")
@@ -91,10 +97,20 @@ def create_part_type(
     as_json: JsonOption = False,
 ) -> None:
     """Create a part type. Repeating the command with the same values changes nothing."""
+    if extractor is not None:
+        from refbank.images.extractor import Extractor  # Other commands need no Pillow.
+
+        model = Extractor.from_file(extractor)
+        if dimension not in (None, model.dimension) or extractor_id is not None:
+            raise InvalidInputError(
+                f"--extractor sets dimension={model.dimension} and the extractor's ID; omit "
+                "--dimension and --extractor-id"
+            )
+        dimension, extractor_id = model.dimension, model.extractor_id
     with open_client(config) as client:
         part_type = client.create_part_type(
             name,
-            dimension,
+            256 if dimension is None else dimension,
             capacity,
             extractor_id=extractor_id,
             epsilon=epsilon,
@@ -103,6 +119,8 @@ def create_part_type(
             is_restored=part_type_id is not None,
             restored_id=part_type_id,
         )
+        if extractor is not None:
+            client.store_extractor(name, extractor)
     _print_part_type(part_type, as_json)
 
 

@@ -13,6 +13,7 @@ import msgspec
 from refbank.client.calls.administration import AdministrationCalls
 from refbank.client.calls.audit import AuditCalls
 from refbank.client.calls.evaluation import EvaluationCalls
+from refbank.client.calls.extractors import ExtractorCalls
 from refbank.client.calls.orphans import OrphanCalls
 from refbank.client.calls.part_types import PartTypeCalls
 from refbank.client.calls.records import RecordCalls
@@ -33,6 +34,7 @@ from refbank.storage.blobs import BlobStore
 class AsyncClient(
     EvaluationCalls,
     AuditCalls,
+    ExtractorCalls,
     RecordCalls,
     ReviewCalls,
     StationCalls,

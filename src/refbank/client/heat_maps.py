@@ -2,18 +2,21 @@
 
 from __future__ import annotations
 
+import io
 import math
 from pathlib import Path
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike
-from PIL import Image
+from numpy.typing import ArrayLike, NDArray
+from PIL import Image, ImageOps
 
 from refbank.errors import InvalidInputError
 from refbank.system.files import check_suffix, open_private_file
 from refbank.vectors import convert_to_array
 
-_TARGET_SIZE_PIXELS = 512
+_TARGET_SIZE_PIXELS, _MAX_OVERLAY_PIXELS = 512, 1024
+_OVERLAY_OPACITIES = (140, 50)  # of 255, above the threshold and below it
 _RAMP_COLORS = np.array([(13, 20, 60), (33, 110, 150), (120, 200, 170), (250, 245, 170)])
 ABOVE_THRESHOLD_COLOR = (220, 30, 30)
 MISSING_COLOR = (128, 128, 128)
@@ -40,15 +43,33 @@ def write_heat_map(
         )
     if threshold is not None and not 0 <= threshold < math.inf:
         raise InvalidInputError(f"threshold={threshold}; expected a finite value of at least 0")
-    values = values.reshape(grid_shape)
+    image = _color_patches(values.reshape(grid_shape), threshold)
+    scale = max(1, _TARGET_SIZE_PIXELS // max(grid_shape))
+    size = (image.width * scale, image.height * scale)
+    with open_private_file(Path(path)) as file:
+        image.resize(size, Image.Resampling.NEAREST).save(file, format="PNG")
+
+
+def render_overlay(image: Image.Image, distances: NDArray[Any], threshold: float | None) -> bytes:
+    """Return a PNG of `image`, at most 1,024 pixels on a side, tinted by a grid of `distances`."""
+    if max(image.size) > _MAX_OVERLAY_PIXELS:
+        image = ImageOps.contain(image, (_MAX_OVERLAY_PIXELS,) * 2, Image.Resampling.BILINEAR)
+    is_above = distances > (math.inf if threshold is None else threshold)
+    opacity = np.where(np.isnan(distances), 0, np.where(is_above, *_OVERLAY_OPACITIES))
+    colors, mask = (
+        layer.resize(image.size, Image.Resampling.NEAREST)
+        for layer in (_color_patches(distances, threshold), Image.fromarray(opacity.astype("u1")))
+    )
+    overlay = Image.composite(colors, image.convert("RGB"), mask)
+    overlay.save(file := io.BytesIO(), format="PNG", compress_level=1)
+    return file.getvalue()
+
+
+def _color_patches(values: NDArray[Any], threshold: float | None) -> Image.Image:
     finite_values = np.where(np.isfinite(values), values, 0.0)
     limit = float(finite_values.max()) if threshold is None else threshold
     stops = np.linspace(0.0, limit or 1.0, len(_RAMP_COLORS))
     pixels = np.stack([np.interp(finite_values, stops, ramp) for ramp in _RAMP_COLORS.T], axis=-1)
     pixels[values > limit] = ABOVE_THRESHOLD_COLOR
     pixels[np.isnan(values)] = MISSING_COLOR
-    scale = max(1, _TARGET_SIZE_PIXELS // max(grid_shape))
-    image = Image.fromarray(pixels.round().astype(np.uint8))
-    size = (image.width * scale, image.height * scale)
-    with open_private_file(Path(path)) as file:
-        image.resize(size, Image.Resampling.NEAREST).save(file, format="PNG")
+    return Image.fromarray(pixels.round().astype(np.uint8))

@@ -252,6 +252,8 @@ class Client:
     export_vectors = _make_blocking(AsyncClient.export_vectors)
     export_vector_ids = _make_blocking(AsyncClient.export_vector_ids)
     list_removed_vector_ids = _make_blocking(AsyncClient.list_removed_vector_ids)
+    store_extractor = _make_blocking(AsyncClient.store_extractor)
+    download_extractor = _make_blocking(AsyncClient.download_extractor)
     download_blob = _make_blocking(AsyncClient.download_blob)
     list_packs = _make_blocking(AsyncClient.list_packs)
     get_status = _make_blocking(AsyncClient.get_status)

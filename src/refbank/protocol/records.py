@@ -76,6 +76,10 @@ class StoredThreshold(msgspec.Struct, frozen=True, kw_only=True, tag="threshold"
     credential_id: str  # that has reported it
 
 
+class StoredExtractor(msgspec.Struct, frozen=True, kw_only=True, tag="extractor"):
+    byte_count: int  # of the ONNX model in the record's blob
+
+
 class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
     record_id: RecordId
     author: str
@@ -84,7 +88,8 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     audit: AuditedAction | None = None  # With it, the record is an entry of the audit log.
     key: str | None = None
     sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] = 0  # orders the records of one key
-    value: StoredPart | StoredDefect | StoredThreshold | None = None  # None deletes the key
+    # None deletes the key.
+    value: StoredPart | StoredDefect | StoredThreshold | StoredExtractor | None = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
 
 

@@ -34,6 +34,7 @@ from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.deletion_record import read_deletion
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
+from refbank.station.image_input import ImageInput
 from refbank.station.inspection.defect_registration import DefectRegistrar
 from refbank.station.inspection.floor_deposits import FloorDeposits
 from refbank.station.inspection.inspector import Inspector
@@ -51,7 +52,7 @@ from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.replica import StationReplica
 from refbank.station.replica.source import ClientSource
 from refbank.station.reports import ReportSender
-from refbank.station.state_directory import open_state_directory
+from refbank.station.state_directory import has_features, open_state_directory
 from refbank.station.state_reader import StateReader
 from refbank.station.sync_status import SyncMonitor
 
@@ -80,7 +81,12 @@ class Components:
             self._floor = VersionFloor(directory / "floor")
             stack.callback(self._floor.close)
             cluster_scorer = ClusterScorer(client, part_type, self._floor, options.channel)
-            type_binding = PartTypeBinding(self.database, client, read_deletion(directory))
+            type_binding = PartTypeBinding(
+                self.database,
+                client,
+                read_deletion(directory),
+                is_unused=not has_features(self.database, directory),
+            )
             stack.callback(type_binding.close)
             self.bank = PartTypeClient(
                 client,
@@ -137,6 +143,8 @@ class Components:
             stack.callback(self.opening_check.close)
             self._heads.start()
             stack.callback(self._heads.close)
+            self.images = ImageInput(directory, self.bank, options.thread_count)
+            stack.callback(self.images.close)
             self.reports = ReportSender(directory, self._send_report)
             self.calibrator = Calibrator(
                 directory, self.bank, options.max_threshold_increase, self.reports.request_report

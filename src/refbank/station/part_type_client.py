@@ -39,6 +39,9 @@ class PartTypeClient:
     def part_type_id(self) -> str | None:
         return self.part_type_binding.part_type_id
 
+    def get_extractor_id(self) -> str | None:
+        return self.extractor_id or self.part_type_binding.stored_extractor_id
+
     def limit_timeout(self, options: CallOptions) -> PartTypeClient:
         """Return this bank with the time that is left until the deadline as its timeout."""
         seconds = options.timeout_seconds
@@ -127,7 +130,7 @@ class PartTypeClient:
             version=version,
             top_count=top_count,
             threshold=threshold,
-            extractor_id=self.extractor_id,
+            extractor_id=self.get_extractor_id(),
             part_type_id=self.part_type_id,
             without_removed_rows=without_removed_rows,
             with_upper_bounds=with_upper_bounds,

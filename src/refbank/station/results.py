@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 import numpy as np
@@ -13,6 +13,16 @@ from refbank.search import Residency
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.replica.status import ScoringPath
 from refbank.vectors import VectorIds
+
+
+@dataclass(frozen=True, kw_only=True)
+class PixelBox:
+    """A rectangle in an upright image. `right` and `bottom` are exclusive."""
+
+    left: int
+    top: int
+    right: int
+    bottom: int
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -33,6 +43,8 @@ class Verdict:
     scoring: ScoringPath | None = None  # where the search ran
     # Since a quorum last had `version` as its head; None if the station has no record of that.
     seconds_since_confirmation: float | None = None
+    defect_box: PixelBox | None = None  # the worst patch of an image that fails
+    heat_map: bytes | None = field(default=None, repr=False)  # a PNG, with `include_heat_map`
 
 
 @dataclass(frozen=True, kw_only=True)

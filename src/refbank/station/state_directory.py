@@ -7,17 +7,26 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from refbank.errors import ConflictError
+from refbank.protocol.extractors import get_model_digest
 from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME
 from refbank.station.database import DATABASE_FILE_NAME, Database
 from refbank.system.files import AtomicFile, lock_directory
+
+
+def has_features(database: Database, directory: Path) -> bool:
+    has_patches = bool(database.run_query("SELECT 1 FROM batches LIMIT 1"))
+    return has_patches or (directory / CALIBRATION_FILE_NAME).exists()
 
 
 def _check_extractor(database: Database, directory: Path, extractor_id: str | None) -> None:
     """Features of two extractors are not comparable. Unlabeled state adopts the given ID."""
     if (stored_id := database.read_properties().extractor_id) == extractor_id:
         return
-    has_patches = bool(database.run_query("SELECT 1 FROM batches LIMIT 1"))
-    if stored_id is not None and (has_patches or (directory / CALIBRATION_FILE_NAME).exists()):
+    if extractor_id is None and get_model_digest(stored_id):
+        return  # The station runs that model itself.
+    if (stored_id is not None or get_model_digest(extractor_id)) and has_features(
+        database, directory
+    ):
         raise ConflictError(
             f"state_directory={directory} holds features of extractor_id={stored_id!r}, not "
             f"{extractor_id!r}; pass that extractor_id, or use a new state_directory"

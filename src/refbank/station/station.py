@@ -22,6 +22,7 @@ from refbank.errors import (
     OverloadedError,
     RefbankError,
 )
+from refbank.images.decoding import ImageSource
 from refbank.protocol.audit import StationAttribution
 from refbank.protocol.channels import ChannelName
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
@@ -36,6 +37,7 @@ from refbank.station.calibration.calibrator import CalibrationOptions
 from refbank.station.calibration.part_shapes import convert_to_part
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.components import Components
+from refbank.station.image_input import locate_defect
 from refbank.station.inspection import calibration_export
 from refbank.station.inspection.readiness import wait_until_ready
 from refbank.station.options import (
@@ -54,6 +56,7 @@ DEFAULT_MAX_THRESHOLD_INCREASE = 0.05
 DEFAULT_WITHDRAWAL_REASON = "withdrawn at the station"
 INSPECTION_TIMEOUT_SECONDS = 10.0
 
+Part = ArrayLike | ImageSource  # patches, or an image if the part type has an extractor
 P = ParamSpec("P")
 T = TypeVar("T")
 
@@ -215,12 +218,14 @@ class Station:
             components.get_dimension,
             timeout_seconds,
         )
+        if components.images.is_expected:
+            components.images.wait_for_extractor(max(deadline - time.monotonic(), 0.0))
         components.calibrator.wait_for_outlier_search(deadline - time.monotonic())
 
     @_defer_close
     def add_approved_patches(
         self,
-        patches: ArrayLike,
+        patches: Part,
         *,
         part_id: str | None = None,
         operator: str | None = None,
@@ -235,6 +240,7 @@ class Station:
         """
         components = self._components
         self._check_writable()
+        patches, _ = components.images.convert_part(patches, DEFAULT_TIMEOUT_SECONDS)
         model = parts.model if (parts := components.calibrator.parts) else None
         try:
             batch_id = components.database.run_interruptible(
@@ -338,7 +344,7 @@ class Station:
     @_defer_close
     def calibrate_threshold(
         self,
-        normal_parts: Iterable[ArrayLike],
+        normal_parts: Iterable[Part],
         false_reject_rate: float = 0.01,
         *,
         exclude_outliers: bool = True,
@@ -366,8 +372,9 @@ class Station:
             timeout_seconds=validate_timeout(timeout_seconds),
         )
         dimension = self._prepare_calibration(options.timeout_seconds)
+        parts = self._components.images.convert_parts(normal_parts, options.timeout_seconds)
         calibration = self._components.calibrator.calibrate_threshold(
-            normal_parts, dimension, self._components.options.min_patch_count, options
+            parts, dimension, self._components.options.min_patch_count, options
         )
         if operator is not None:
             description = f"threshold={calibration.threshold:.6g} on version={calibration.version}"
@@ -433,11 +440,12 @@ class Station:
     @_track_call
     def inspect_part(
         self,
-        patches: ArrayLike,
+        patches: Part,
         *,
         part_id: str | None = None,
         top_count: int | None = None,
         above_threshold_only: bool = False,
+        include_heat_map: bool = False,
         timeout_seconds: float = INSPECTION_TIMEOUT_SECONDS,
     ) -> Verdict:
         """Judge one part. It never raises: any failure gives "not_inspected" and the reason.
@@ -445,6 +453,7 @@ class Station:
         With `top_count`, only that many of the largest distances are computed and the others
         are NaN. The score and the outcome are the same. With `above_threshold_only`, only the
         distances above the threshold are computed, so a part that passes has the score None.
+        For an image, `include_heat_map` lays the distances over it.
         The verdict is stored in the audit trail, under `part_id`.
         """
         components = self._components
@@ -452,12 +461,18 @@ class Station:
         try:
             self._check_open()
             valid_part_id = validate_part_id(part_id)
+            deadline = time.monotonic() + validate_timeout(timeout_seconds)
+            patches, image = components.images.convert_part(patches, timeout_seconds)
+            if image is not None:
+                timeout_seconds = max(deadline - time.monotonic(), 0.0)
             part = convert_to_part(patches, "patches")
             with quote_shape(part.shape, "patches"):
                 verdict = components.inspector.inspect_part(
                     part, top_count, above_threshold_only, validate_timeout(timeout_seconds)
                 )
             verdict = components.monitor.check_part(part, verdict)
+            if image is not None:
+                verdict = locate_defect(verdict, image, include_heat_map)
         except Exception as error:  # The line needs an outcome for every part.
             if not isinstance(error, RefbankError):
                 logger.exception("the inspection failed")
@@ -473,7 +488,7 @@ class Station:
     @_track_call
     def add_known_defect(
         self,
-        patches: ArrayLike,
+        patches: Part,
         *,
         defect_id: str,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
@@ -486,6 +501,7 @@ class Station:
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         self._check_open()
         defect_id = validate_name(defect_id, "defect_id")
+        patches, _ = components.images.convert_part(patches, timeout_seconds)
         part = convert_to_part(patches, "patches")
         with quote_shape(part.shape, "patches"):
             verdict = components.inspector.inspect_part(part, None, False, timeout_seconds)

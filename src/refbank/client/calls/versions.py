@@ -116,6 +116,11 @@ class VersionCalls(BaseCalls):
     ) -> None:
         """Pass a stored blob to `write` in pages; raise afterwards if its digest differs."""
         path = format_path(part_type, "blobs", validate_digest(digest))
+        await self._download_pages(path, digest, write, timeout_seconds)
+
+    async def _download_pages(
+        self, path: str, digest: str, write: Callable[[bytes], object], timeout_seconds: float
+    ) -> None:
         hasher, offset = blake3(), 0
         while True:
             query = {"offset": offset}

@@ -33,6 +33,7 @@ from refbank.server.api.connections import Connection
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.evaluation import EvaluationApi
+from refbank.server.api.extractors import ExtractorApi
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.heads import HeadApi
 from refbank.server.api.internal import InternalApi
@@ -245,6 +246,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         PartTypeApi,
         AdministrationApi,
         EvaluationApi,
+        ExtractorApi,
         AuditApi,
         RecordApi,
         BackupApi,

@@ -7,7 +7,7 @@ import asyncio
 from aiohttp import web
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.limits import UPLOAD_PAGE_BYTES
+from refbank.protocol.extractors import MAX_EXTRACTOR_BYTES
 from refbank.protocol.records import LedgerRecord
 from refbank.protocol.removals import RemovalListQuery
 from refbank.server.api.requests import (
@@ -21,7 +21,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.node import Node
 
-_MAX_BLOB_BYTES = 4 * UPLOAD_PAGE_BYTES  # A part's rows, each with a checksum.
+_MAX_BLOB_BYTES = MAX_EXTRACTOR_BYTES  # A part's patches are smaller.
 
 
 class RecordApi:

@@ -181,13 +181,16 @@ class VersionApi:
     async def read_blob(self, request: web.Request) -> web.Response:
         offset = parse_parameters(request.query, PageQuery).offset
         digest = validate_digest(request.match_info["digest"])
-        archive = await self._open_archive(request)
-        blobs = archive.store.blobs
+        return await read_blob_page(await self._open_archive(request), digest, offset)
 
-        def read_page() -> bytes:
-            if digest not in blobs or (offset == 0 and not blobs.verify(digest)):
-                raise MissingBlobError(digest)
-            return blobs.read_range(digest, offset, DOWNLOAD_PAGE_BYTES)
 
-        body = await archive.fetcher.read_locally(read_page)
-        return web.Response(body=body, content_type=BINARY_TYPE)
+async def read_blob_page(archive: Archive, digest: str, offset: int) -> web.Response:
+    blobs = archive.store.blobs
+
+    def read_page() -> bytes:
+        if digest not in blobs or (offset == 0 and not blobs.verify(digest)):
+            raise MissingBlobError(digest)
+        return blobs.read_range(digest, offset, DOWNLOAD_PAGE_BYTES)
+
+    body = await archive.fetcher.read_locally(read_page)
+    return web.Response(body=body, content_type=BINARY_TYPE)

@@ -24,7 +24,7 @@ class PartTypeRecords:
         self._feature_level, self.rerun_gate = feature_level, rerun_gate
         self._counted_hour, self._station_counts = 0.0, Counter[str]()
 
-    async def _open_for_writing(self, archive: Archive, action: str) -> RecordSet:
+    async def open_for_writing(self, archive: Archive, action: str) -> RecordSet:
         """A node of release 0.5.0 cannot merge a tail that has a record."""
         if archive.coordinator.catalog.feature_level < FEATURE_LEVEL_0_6:
             await self._feature_level.require_level(FEATURE_LEVEL_0_6, action)
@@ -50,13 +50,13 @@ class PartTypeRecords:
         action: str,
     ) -> LedgerRecord | None:
         """Like `RecordSet.update_value`. No promotion that ignores the value follows its return."""
-        record = await (await self._open_for_writing(archive, action)).update_value(key, decide)
+        record = await (await self.open_for_writing(archive, action)).update_value(key, decide)
         await self.rerun_gate(archive.name)
         return record
 
     async def add_records(self, archive: Archive, records: Sequence[LedgerRecord]) -> None:
         """Unite the part type's set with `records`, and return once they are confirmed."""
-        await (await self._open_for_writing(archive, "add records")).add_records(records)
+        await (await self.open_for_writing(archive, "add records")).add_records(records)
         if any(record.key for record in records):
             await self.rerun_gate(archive.name)
 

@@ -246,7 +246,7 @@ class Delivery:
                     residual_radius=entry.residual_radius,
                     batch_ids=entry.batch_ids,
                     origins=origins,
-                    extractor_id=bank.extractor_id,
+                    extractor_id=bank.get_extractor_id(),
                     part_type_id=bank.part_type_id,
                     receipt_signature=entry.receipt_signature,
                     was_held=entry.was_held and not entry.was_acknowledged,

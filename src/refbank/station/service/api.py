@@ -27,11 +27,11 @@ from refbank.station.service import messages
 from refbank.station.service.bodies import (
     MAX_SPOOLED_BYTES,
     ArrayQuery,
-    EncodedPart,
-    decode_body,
+    decode_part,
     map_parts,
     spool_chunks,
     spool_items,
+    wrap_part,
 )
 from refbank.station.service.metrics import ServiceMetrics
 from refbank.station.service.sync_schedule import SyncQueue
@@ -83,7 +83,7 @@ class StationApi:
     async def inspect_part(self, request: web.Request, query: messages.InspectionQuery) -> Verdict:
         """Judge one part. Only the outcome "pass" releases it; any error means "not_inspected"."""
         started_at = time.perf_counter()
-        part = EncodedPart(await read_body(request, MAX_BODY_BYTES), query)
+        part = wrap_part(await read_body(request, MAX_BODY_BYTES), query)
         options = _get_options(query, "include_distances")
         deadline = time.monotonic() + query.timeout_seconds
 
@@ -115,7 +115,7 @@ class StationApi:
         self, request: web.Request, query: messages.ApprovalQuery
     ) -> messages.Approval:
         """Store one approved part durably. A repeated request returns the same batch_id."""
-        patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
+        patches = decode_part(await read_body(request, MAX_BODY_BYTES), query, "the body")
         add_patches = self.station.add_approved_patches
         return messages.Approval(
             await self.threads.run_call(
@@ -192,7 +192,7 @@ class StationApi:
         self, request: web.Request, query: messages.DefectPatchesQuery
     ) -> messages.Done:
         """Register a defective part that fails now. While it would pass, no part passes."""
-        patches = decode_body(await read_body(request, MAX_BODY_BYTES), query, "the body")
+        patches = decode_part(await read_body(request, MAX_BODY_BYTES), query, "the body")
         await self.threads.run_call(self.station.add_known_defect, patches, **_get_options(query))
         return messages.Done()
 

@@ -6,7 +6,7 @@ import hmac
 import logging
 import typing
 import urllib.parse
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 import msgspec
 from aiohttp import web
@@ -24,6 +24,7 @@ from refbank.station.service.api import OPERATIONS, Operation, StationApi
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
+HEALTH_PATH = "/health"  # It needs no token, and shows only that the service answers.
 _ENCODER = msgspec.json.Encoder(enc_hook=lambda array: array.tolist())  # NaN becomes null.
 
 logger = logging.getLogger(__name__)
@@ -37,12 +38,27 @@ def _check_url_encoding(url: str) -> None:
         raise InvalidInputError(f"the URL {url!r:.200} is not percent-encoded UTF-8") from error
 
 
-def _create_handler(api: StationApi, operation: Operation) -> Handler:
+def _select_api(apis: Mapping[str, StationApi], part_type: str | None) -> StationApi:
+    """With several part types, a default could judge or approve a part on the wrong bank."""
+    if part_type is None and len(apis) == 1:
+        return next(iter(apis.values()))
+    if part_type is None or part_type not in apis:
+        raise InvalidInputError(f"part_type={part_type!r:.80}; expected one of {sorted(apis)}")
+    return apis[part_type]
+
+
+async def _confirm_health(_: web.Request) -> web.Response:
+    return web.json_response({})
+
+
+def _create_handler(apis: Mapping[str, StationApi], operation: Operation) -> Handler:
     query_type = typing.get_type_hints(operation.handler)["query"]
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
         _check_url_encoding(request.raw_path)
-        query = parse_parameters({**request.query, **request.match_info}, query_type)
+        parameters = {**request.query, **request.match_info}
+        api = _select_api(apis, parameters.pop("part_type", None))
+        query = parse_parameters(parameters, query_type)
         result = await operation.handler(api, request, query)
         if isinstance(result, web.StreamResponse):
             return result
@@ -62,9 +78,13 @@ def _convert_error(request: web.Request, error: Exception) -> RefbankError:
     return RefbankError("internal error; see the service's log")
 
 
-def create_application(api: StationApi, token: str) -> web.Application:
+def create_application(apis: Sequence[StationApi], token: str) -> web.Application:
+    """`apis` has one item for each part type."""
+
     @web.middleware
     async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        if request.match_info.handler is _confirm_health:
+            return await handler(request)
         scheme, _, received = request.headers.get("Authorization", "").partition(" ")
         try:
             if scheme.lower() != "bearer" or not hmac.compare_digest(
@@ -82,8 +102,10 @@ def create_application(api: StationApi, token: str) -> web.Application:
             return response
 
     application = web.Application(middlewares=[guard_request])
+    application.router.add_get(HEALTH_PATH, _confirm_health)
+    by_part_type = {api.station.part_type: api for api in apis}
     for operation in OPERATIONS:
-        handler = _create_handler(api, operation)
+        handler = _create_handler(by_part_type, operation)
         expect_handler = defer_continue if operation.body == "patches" else None
         application.router.add_route(
             operation.method, operation.path, handler, expect_handler=expect_handler

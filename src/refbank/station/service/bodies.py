@@ -1,9 +1,9 @@
-"""Request bodies: `.npy` arrays, or raw floats with their shape in the query."""
+"""Request bodies: images, `.npy` arrays, or raw floats with their shape in the query."""
 
 from __future__ import annotations
 
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
 from typing import IO, Annotated, Any, Literal
 
@@ -15,6 +15,7 @@ from msgspec import Meta
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
+from refbank.images.decoding import IMAGE_SIGNATURES
 from refbank.protocol.npy import decode_array
 
 MAX_SPOOLED_BYTES = 8 * 2**30  # 999 parts of 784 patches of 1,536 float32 values need 4.5 GiB.
@@ -34,12 +35,22 @@ class ArrayQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     dtype: Literal["float16", "float32", "float64"] = "float32"
 
 
+def _is_image(body: bytes | memoryview, query: ArrayQuery) -> bool:
+    return query.shape is None and bytes(body[:4]).startswith(IMAGE_SIGNATURES)
+
+
+def decode_part(body: bytes | memoryview, query: ArrayQuery, name: str) -> NDArray[Any] | bytes:
+    """Return patches, or the content of an image file."""
+    return bytes(body) if _is_image(body, query) else decode_body(body, query, name)
+
+
 def decode_body(body: bytes | memoryview, query: ArrayQuery, name: str) -> NDArray[Any]:
     is_npy = body[: len(_NPY_MAGIC)] == _NPY_MAGIC
     if query.shape is None:
         if not is_npy:
             raise InvalidInputError(
-                f"{name} is not a .npy array; for raw floats, add a parameter such as shape=784,256"
+                f"{name} is not a .npy array, nor a JPEG, PNG, TIFF or BMP image; for raw floats, "
+                "add a parameter such as shape=784,256"
             )
         return decode_array(body, name)
     if is_npy:
@@ -62,6 +73,10 @@ class EncodedPart:
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(decode_body(self.body, self.query, "the body"), dtype, copy=copy)
+
+
+def wrap_part(body: memoryview, query: ArrayQuery) -> EncodedPart | bytes:
+    return bytes(body) if _is_image(body, query) else EncodedPart(body, query)
 
 
 async def _read_field(field: BodyPartReader) -> AsyncIterator[bytes]:
@@ -107,7 +122,7 @@ async def spool_items(request: web.Request, write_chunk: ChunkWriter) -> list[Ex
 
 def map_parts(
     file: IO[bytes], extents: list[Extent], query: ArrayQuery, content_type: str
-) -> list[Any]:
+) -> Iterable[Any]:
     """Return the parts of a spooled body as views of `file`. Blocks.
 
     The body is one array whose first axis counts the parts, or a multipart form with one part in
@@ -115,12 +130,13 @@ def map_parts(
     """
     file.flush()
     content = np.memmap(file, mode="r").data
-    arrays = [decode_body(content[start:end], query, name) for name, start, end in extents]
-    if content_type == MULTIPART_TYPE:
-        return arrays
-    if arrays[0].ndim < 3:
+    if content_type == MULTIPART_TYPE:  # Only one image at a time is copied.
+        return (decode_part(content[start:end], query, name) for name, start, end in extents)
+    if _is_image(content, query):
+        raise InvalidInputError(f"the body is one image; expected {MULTIPART_TYPE} with several")
+    if (array := decode_body(content, query, "the body")).ndim < 3:
         raise InvalidInputError(
-            f"the body has shape {arrays[0].shape}; expected (part_count, N, C) or "
+            f"the body has shape {array.shape}; expected (part_count, N, C) or "
             "(part_count, H, W, C)"
         )
-    return list(arrays[0])
+    return list(array)

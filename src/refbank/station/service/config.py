@@ -14,6 +14,7 @@ from msgspec import Meta
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.config_files import read_config_file
+from refbank.protocol.limits import validate_name
 from refbank.station.station import Station
 from refbank.system.files import create_directory, write_file_atomically
 
@@ -27,6 +28,7 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     part_type: str
     station_id: str
     state_directory: Path
+    other_part_types: tuple[str, ...] = ()  # With any, each request names its `part_type`.
     listen_host: str = "127.0.0.1"
     port: Annotated[int, Meta(ge=1, le=65_535)] = DEFAULT_PORT
     token_file: Path | None = None  # None: "api-token" in `state_directory`
@@ -42,6 +44,12 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
                 f"listen_host={self.listen_host!r} is not a loopback address, so the token would "
                 "cross the network unencrypted; set certificate and private_key"
             )
+
+    def list_state_directories(self) -> dict[str, Path]:
+        """Return each part type's directory."""
+        parent = self.state_directory / "part-types"
+        others = {validate_name(n, "other_part_types"): parent / n for n in self.other_part_types}
+        return others | {self.part_type: self.state_directory}
 
     @property
     def token_path(self) -> Path:

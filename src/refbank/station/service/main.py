@@ -35,12 +35,13 @@ _READ_BUFFER_BYTES = 2**22  # The socket is not paused while a part arrives.
 logger = logging.getLogger(__name__)
 
 
-def open_station(client: Client, config: ServiceConfig) -> Station:
+def open_station(client: Client, config: ServiceConfig, part_type: str | None = None) -> Station:
+    part_type = part_type or config.part_type
     return Station(
         client,
-        config.part_type,
+        part_type,
         station_id=config.station_id,
-        state_directory=config.state_directory,
+        state_directory=config.list_state_directories()[part_type],
         **config.get_station_options(),
     )
 
@@ -67,18 +68,20 @@ def _create_ssl_context(config: ServiceConfig) -> ssl.SSLContext | None:
     return context
 
 
-async def _serve_until_stopped(api: StationApi, config: ServiceConfig) -> None:
+async def _serve_until_stopped(apis: list[StationApi], config: ServiceConfig) -> None:
     loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):  # Windows lacks `add_signal_handler`.
         signal.signal(signal_number, lambda *_: loop.call_soon_threadsafe(stop_requested.set))
     runner = web.AppRunner(
-        create_application(api, provide_api_token(config.token_path)),
+        create_application(apis, provide_api_token(config.token_path)),
         access_log=None,
         read_bufsize=_READ_BUFFER_BYTES,
         shutdown_timeout=INSPECTION_TIMEOUT_SECONDS,
     )
     await runner.setup()
-    syncing = asyncio.create_task(run_syncs(api.try_sync, config.sync_interval_seconds))
+    syncing = [
+        asyncio.create_task(run_syncs(api.try_sync, config.sync_interval_seconds)) for api in apis
+    ]
     try:
         ssl_context = _create_ssl_context(config)
         site = web.TCPSite(runner, config.listen_host, config.port, ssl_context=ssl_context)
@@ -86,7 +89,7 @@ async def _serve_until_stopped(api: StationApi, config: ServiceConfig) -> None:
         logger.info("listening at %s; the token is in %s", site.name, config.token_path)
         await stop_requested.wait()
     finally:
-        await cancel_tasks([syncing])
+        await cancel_tasks(syncing)
         await runner.cleanup()
 
 
@@ -97,10 +100,12 @@ def run_service(config: ServiceConfig) -> None:
     with contextlib.ExitStack() as stack:
         stack.enter_context(queue_log_records())
         client = stack.enter_context(Client.from_config(config.client_config))
-        station = stack.enter_context(open_station(client, config))
-        _delete_abandoned_exports(config.state_directory)
+        directories = config.list_state_directories()
+        stations = [stack.enter_context(open_station(client, config, name)) for name in directories]
         executor = stack.enter_context(ThreadPoolExecutor(_INSPECTION_THREAD_COUNT, "inspection"))
+        apis = [StationApi(item, directories[item.part_type], executor) for item in stations]
+        for api in apis:
+            _delete_abandoned_exports(api.state_directory)
+            stack.callback(api.threads.close)
         gc.freeze()
-        api = StationApi(station, config.state_directory, executor)
-        stack.callback(api.threads.close)
-        run_coroutine(_serve_until_stopped(api, config))
+        run_coroutine(_serve_until_stopped(apis, config))

@@ -32,6 +32,7 @@ class InspectionQuery(ArrayQuery, frozen=True, kw_only=True):
     top_count: int | None = None
     above_threshold_only: bool = False
     include_distances: bool = False
+    include_heat_map: bool = False
     timeout_seconds: Timeout = INSPECTION_TIMEOUT_SECONDS
 
 

@@ -1,0 +1,1 @@
+"""Camera images: decoding, ONNX feature extractors and their export."""

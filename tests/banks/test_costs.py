@@ -72,6 +72,27 @@ def test_the_cost_sample_searches_bank_rows_and_uploads_apart_and_no_row_finds_i
         assert cost_sampling.measure_new_upload(*arguments) == [pytest.approx(1 / 10 / row_count)]
 
 
+@pytest.mark.parametrize(("seconds", "expected_counts"), [(0.0, [120]), (1.0, [120, 40, 40, 40])])
+def test_uploads_share_a_timed_search_unless_it_is_slow(
+    publisher, monkeypatch, seconds, expected_counts
+):
+    def record_search(indexes, queries, **options):
+        assert search_indexes(indexes, queries, **options)[0].min() > 0
+        query_counts.append(len(queries))
+
+    publisher.publish_random_rows(80)
+    query_counts, search_indexes = [], cost_sampling.search_indexes
+    monkeypatch.setattr(cost_sampling, "search_indexes", record_search)
+    monkeypatch.setattr(cost_sampling.time, "thread_time", itertools.count(0, seconds).__next__)
+    contributions = [publisher.create_contribution(40) for _ in range(3)]
+    uploads = [Leaf(c.blob, 0, 40, compute_digest_key(c.receipt.digest)) for c in contributions]
+    pair_seconds = cost_sampling.measure_stored_uploads(
+        publisher.store.directory, 8, publisher.head, uploads, [[u.blob for u in uploads]]
+    )
+    assert query_counts[::2] == expected_counts
+    assert pair_seconds == [pytest.approx(seconds / 40 / 200)] * 3
+
+
 def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(
     create_publisher, monkeypatch
 ):

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.server.admission import backlog_limits, merge_costs
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
 from refbank.server.admission.pending_work import PendingWork
@@ -351,3 +352,46 @@ def test_an_admitted_upload_counts_once_before_the_tail_lists_it(admit_upload):
     with pytest.raises(OverloadedError, match="of merging"):
         admit_upload("s2", "c2", 80_000, UNPRUNABLE)
     admit_upload("s2", "c3", 80_000, CLUSTERED)
+
+
+async def test_small_uploads_share_a_decision_and_still_stop_at_each_limit(monkeypatch):
+    def decide_admission(*arguments):
+        decisions.append(decide(*arguments))
+        return decisions[-1]
+
+    decide, decisions, group = PendingUploads.decide_admission, [], Group(CLUSTERED, 1, 1)
+    monkeypatch.setattr(PendingUploads, "decide_admission", decide_admission)
+    monkeypatch.setattr(backlog_limits, "_MAX_COUNT", 1000)
+    monkeypatch.setattr(backlog_limits, "_MAX_STATION_COUNT", 300)
+    monkeypatch.setattr(merge_costs, "_ALLOWANCE_SECONDS", 3600.0)
+    archive, vectors = group._archives["p0"], np.ones((4, 256), np.float32)
+    assert await group.count_admitted(["p0"], 500, 4) == 500
+    assert len(decisions) < 20
+    with pytest.raises(OverloadedError, match="301 uploads of station_id='flood'"):
+        for index in range(500):
+            await group.backlog.admit_upload(archive, "flood", f"f{index}", vectors)
+    with pytest.raises(OverloadedError, match="1001 uploads"):
+        for index in range(500):
+            await group.backlog.admit_upload(archive, f"t{index}", f"t{index}", vectors)
+
+
+async def test_a_coarse_sample_is_repeated_precisely_before_it_refuses_for_good():
+    async def run_function(*_, is_coarse):
+        return [UNPRUNABLE if is_coarse else CLUSTERED]
+
+    async def run_with_blobs(operation):
+        return await operation()
+
+    group = Group(None, 1, 1)
+    archive, group.backlog.workers.run_function = group._archives["p0"], run_function
+    archive.fetcher.run_with_blobs = run_with_blobs
+    group.add_polled_upload("p0", 90_000)
+    await group.backlog._start_sampling(archive)
+    costs = group.backlog._get_costs(archive.part_type)
+    coarse_seconds = group.backlog.estimate_seconds(archive.part_type, costs._tail)[0]
+    assert costs.is_coarse
+    with contextlib.suppress(OverloadedError):
+        await group.admit_upload("p0", "other", 100_000)
+    await asyncio.gather(*group.backlog._samplings.tasks.values())
+    assert group.backlog.estimate_seconds(archive.part_type, costs._tail)[0] < coarse_seconds / 2
+    await group.admit_upload("p0", "other", 100_000)

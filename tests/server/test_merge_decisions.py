@@ -7,6 +7,7 @@ import pytest
 
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_head
+from refbank.server.merging import decisions
 from refbank.server.merging.decisions import (
     LeaseView,
     Progress,
@@ -176,3 +177,31 @@ def test_a_commit_requires_its_merger_key_head_tail_and_disks(transact, concurre
     assert initial.keys() & result.records.keys() == (set() if expected else initial.keys())
     if expected:
         assert decode_head(result.records, "p") == HEAD
+
+
+@pytest.mark.parametrize(
+    ("seconds", "head_version", "row_count", "first_seen_at", "expected"),
+    [
+        (5.0, 7, 12_000, 100.5, True),
+        (5.0, 8, 12_000, 100.5, False),  # Another node has committed since.
+        (5.0, 7, 12_000, 103.0, False),  # The uploads have paused.
+        (5.0, 7, 80_000, 100.5, False),  # The lock would end before the round.
+        (0.5, 7, 12_000, 100.5, False),
+        (11.0, 7, 1000, 100.5, False),
+    ],
+)
+def test_only_a_busy_part_type_with_short_rounds_locks_its_first(
+    seconds, head_version, row_count, first_seen_at, expected
+):
+    last = decisions.LockedRound(7, 12_000, seconds, 100.0)
+    arguments = (head_version, row_count, first_seen_at)
+    assert decisions.should_lock_first_round(last, *arguments) == expected
+    assert not decisions.should_lock_first_round(None, *arguments)
+
+
+def test_in_a_flood_only_a_pause_starts_an_early_merge():
+    assert decisions.detect_flood([(2**21, 2.0)] * 30)
+    assert not decisions.detect_flood([(2**22, 0.1), (2**24, 6.0)])
+    assert decisions.compute_batch_end(2**21, 0.0, 10.0) == 1.5
+    assert decisions.compute_batch_end(2**21, 0.0, 10.0, is_flooded=True) == 13.0
+    assert decisions.compute_batch_end(2**21, 0.0, 100.0, is_flooded=True) == 60.0

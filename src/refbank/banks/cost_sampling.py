@@ -24,6 +24,7 @@ from refbank.vectors import Vectors
 
 _SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
 _MAX_SAMPLE_ROW_COUNT = 2**17
+_COARSE_DIVISOR = 4  # of the rows of a coarse sample, which is as much faster to index
 _MAX_GROWTH = 2.0  # A sample that later uploads enlarge this much is drawn again.
 _QUERY_COUNT = 512  # of each search; fewer share too little work to resemble a merge's batches
 # Uploads with this many rows in total share one search, unless that turns out to be slow.
@@ -105,12 +106,14 @@ def _get_sample(
     dimension: int,
     head: Manifest | None,
     uploads: Sequence[Leaf],
+    is_coarse: bool,
     unstored_row_count: int = 0,
 ) -> _Sample:
     """Return a sample that has all `uploads`, and keep it for the next call."""
     row_count = unstored_row_count + sum(upload.row_count for upload in uploads)
     row_count += head.row_count if head else 0
-    fraction = min(min(_SAMPLE_VALUE_COUNT // dimension, _MAX_SAMPLE_ROW_COUNT) / row_count, 1.0)
+    sample_count = min(_SAMPLE_VALUE_COUNT // dimension, _MAX_SAMPLE_ROW_COUNT)
+    fraction = min(sample_count / (_COARSE_DIVISOR if is_coarse else 1) / row_count, 1.0)
     sample = _cached_samples.pop() if _cached_samples else None
     if (
         sample is None
@@ -147,14 +150,17 @@ def measure_stored_uploads(
     head: Manifest | None,
     uploads: Sequence[Leaf],
     blob_groups: Sequence[Sequence[str]],
+    *,
+    is_coarse: bool = False,
 ) -> list[float]:
     """Return, for each blob of `blob_groups`, the CPU time of one row against one other row.
 
     `uploads` are all that await a merge into `head`, and include those blobs. Those of one group
     may get their mean. A larger index prunes a larger share of its rows, so the result
-    overestimates data that can be pruned.
+    overestimates data that can be pruned, and more so with `is_coarse`.
     """
-    sample, by_blob = _get_sample(directory, dimension, head, uploads), {u.blob: u for u in uploads}
+    sample = _get_sample(directory, dimension, head, uploads, is_coarse)
+    by_blob = {upload.blob: upload for upload in uploads}
 
     def measure_pool(pool: list[Leaf]) -> list[float]:
         share = _QUERY_COUNT / sum(upload.row_count for upload in pool)
@@ -180,8 +186,10 @@ def measure_new_upload(
     uploads: Sequence[Leaf],
     shuffled_rows: Vectors,
     row_count: int,
+    *,
+    is_coarse: bool = False,
 ) -> list[float]:
     """Like `measure_stored_uploads`, for some of the `row_count` rows of one more upload."""
-    sample = _get_sample(directory, dimension, head, uploads, row_count)
+    sample = _get_sample(directory, dimension, head, uploads, is_coarse, row_count)
     sample = sample.add_uploads({"new": shuffled_rows[: sample.count_rows(row_count)]})
     return [sample.time_pair({"new": shuffled_rows[:_QUERY_COUNT]})]

@@ -34,6 +34,7 @@ from refbank.vectors import Vectors
 _STUCK_SECONDS = 900.0  # An older backlog that no node merges does not limit other part types.
 # With more backlogs than this, those of the other part types are estimated at this interval.
 _MAX_FRESH_ESTIMATE_COUNT, _ESTIMATE_INTERVAL_SECONDS = 32, 1.0
+_MAX_TAIL_SAMPLING_COUNT = 4  # for which an upload waits, before it is measured by itself
 _EMPTY_TAIL = Tail()
 
 
@@ -154,9 +155,13 @@ class Backlog:
     def _decide_admission(self, archive: Archive, upload: PendingUpload) -> AdmissionDecision:
         if archive.name not in self.pending:
             self.poller.expect_work()
-        uploads = self._get_costs(archive.part_type).get_uploads()
-        verdict = uploads.decide_admission(upload, self._create_group_context(archive.part_type))
-        if verdict.should_sample or verdict.needs_sample:
+        context, costs = (
+            self._create_group_context(archive.part_type),
+            self._get_costs(archive.part_type),
+        )
+        verdict = costs.get_uploads().decide_admission(upload, context)
+        costs.is_coarse &= verdict.refusal is None
+        if verdict.should_sample or verdict.needs_sample or costs.has_outdated_samples:
             self._start_sampling(archive)
         return verdict
 
@@ -176,15 +181,20 @@ class Backlog:
             if self._open_archive is None or not self._decide_admission(archive, upload).refusal:
                 return
             with contextlib.suppress(RefbankError):  # It then counts at its worst case.
-                await asyncio.wait([self._start_sampling(await self._open_archive(name))])
+                other = await self._open_archive(name)
+                self._get_costs(other.part_type).is_coarse = False
+                await asyncio.wait([self._start_sampling(other)])
 
     async def _sample_upload(
         self, archive: Archive, upload: PendingUpload, vectors: Vectors
     ) -> PendingUpload:
         """Wait for the tail's sample, and measure `upload` too if the verdict depends on it."""
-        await asyncio.shield(self._start_sampling(archive))
-        if not self._decide_admission(archive, upload).needs_sample:
-            return upload
+        for _ in range(_MAX_TAIL_SAMPLING_COUNT):
+            await asyncio.shield(self._start_sampling(archive))
+            if not self._decide_admission(archive, upload).needs_sample:
+                return upload
+            if not self._get_costs(archive.part_type).has_unsampled_tail:
+                break
         await self._sample_other_tails(archive, upload)
         if not self._decide_admission(archive, upload).needs_sample:
             return upload

@@ -7,7 +7,7 @@ import logging
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 from dataclasses import replace
 from itertools import chain
 
@@ -81,6 +81,9 @@ class MergeCosts:
         self._pair_seconds: dict[str, float] = {}  # by contribution ID
         self._entering_shares: dict[str, float] = {}  # likewise
         self._tail_ids: set[str] = set()
+        # Samples are coarse, and so overestimate, until an upload is large or may be refused.
+        self.is_coarse = True
+        self._precise_ids: set[str] = set()  # of `_pair_seconds`
         self._uploads: PendingUploads | None = None  # the tail and the reservations
         self._added: list[PendingUpload] = []  # what `_uploads` still lacks of those
         self._allowed_count = self._allowed_row_count = 0
@@ -152,6 +155,20 @@ class MergeCosts:
             self._allowed_count, self._allowed_row_count = _ALLOWED_UPLOAD_COUNT, _ALLOWED_ROW_COUNT
             self._allowed_until = now + _ALLOWANCE_SECONDS
 
+    def _get_sampled_ids(self) -> Set[str]:
+        return self._pair_seconds.keys() if self.is_coarse else self._precise_ids
+
+    @property
+    def has_unsampled_tail(self) -> bool:
+        return not self._tail_ids <= self._get_sampled_ids()
+
+    @property
+    def has_outdated_samples(self) -> bool:
+        """Whether coarse samples still count, although precise ones are needed."""
+        return not self.is_coarse and not self._tail_ids.isdisjoint(
+            self._pair_seconds.keys() - self._precise_ids
+        )
+
     async def measure_share(self, archive: Archive, sample: Vectors, row_count: int) -> float:
         """See `measure_entering_share`."""
         if self._score_bank is None or self.head is None:
@@ -180,15 +197,15 @@ class MergeCosts:
         if context.may_rescore_much(self._tail.row_count):
             await self._measure_tail_shares(archive)
         started_at, contributions = time.monotonic(), self._tail.contributions
-        unsampled = [
-            c for c in contributions if c.receipt.contribution_id not in self._pair_seconds
-        ]
+        sampled_ids, is_coarse = self._get_sampled_ids(), self.is_coarse
+        unsampled = [c for c in contributions if c.receipt.contribution_id not in sampled_ids]
         if unsampled:
             groups = _group_by_sender(unsampled, contributions)
             blobs = [[contribution.blob for contribution in group] for group in groups]
             results = await self._run_sampler(archive, workers, "measure_stored_uploads", blobs)
             ids = [contribution.receipt.contribution_id for contribution in chain(*groups)]
             self._pair_seconds.update(zip(ids, results, strict=True))
+            self._precise_ids.update(() if is_coarse else ids)
             self._uploads = None
             seconds = round(time.monotonic() - started_at, 3)
             fields = {"part_type": archive.name, "upload_count": len(ids), "seconds": seconds}
@@ -198,6 +215,7 @@ class MergeCosts:
         self, archive: Archive, workers: WorkerPool, upload: PendingUpload, vectors: Vectors
     ) -> PendingUpload:
         """Return `upload`, which is not stored yet, with its measured cost."""
+        self.is_coarse &= len(vectors) <= _MAX_SHARING_ROW_COUNT
         count = _CANDIDATE_VALUE_COUNT // vectors.shape[1]
         indices = np.random.default_rng().permutation(len(vectors))[:count]
         rows = await asyncio.to_thread(vectors.take, indices, 0)
@@ -209,7 +227,7 @@ class MergeCosts:
     async def _run_sampler(
         self, archive: Archive, workers: WorkerPool, function_name: str, *arguments: object
     ) -> list[float]:
-        leaves = list(map(_create_leaf, self._tail.contributions))
+        leaves, is_coarse = list(map(_create_leaf, self._tail.contributions)), self.is_coarse
         manifest = await archive.read_manifest(self.head.digest) if self.head else None
         await archive.fetcher.fetch_blobs([leaf.blob for leaf in leaves])
         results: list[float] = await archive.fetcher.run_with_blobs(
@@ -221,6 +239,7 @@ class MergeCosts:
                 manifest,
                 leaves,
                 *arguments,
+                is_coarse=is_coarse,
             )
         )
         return results

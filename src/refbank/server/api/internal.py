@@ -27,6 +27,11 @@ from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.archive.archive import Archive, StoreRequest
 from refbank.server.archive.blob_download import SIZE_HEADER
 from refbank.server.archive.prepared_compaction import CompactionRequest
+from refbank.server.archive.small_blobs import (
+    MAX_SMALL_BLOB_COUNT,
+    SMALL_BLOBS_PATH,
+    encode_small_blobs,
+)
 from refbank.server.archive.transfer_turns import MAX_SMALL_BLOB_BYTES, TransferTurns
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.member_announcements import (
@@ -70,6 +75,7 @@ class InternalApi:
             Endpoint("POST", REMOVAL_PATH, self.record_removal, NODES),
             Endpoint("POST", part_type + "/blobs", self.store_blobs, NODES),
             Endpoint("GET", part_type + "/blobs/{digest}", self.send_blob, NODES),
+            Endpoint("POST", SMALL_BLOBS_PATH, self.send_small_blobs, NODES),
             Endpoint("GET", part_type + "/packs", self.list_packs, NODES),
             Endpoint("POST", part_type + "/merge-tasks", self.run_merge_task, NODES),
             Endpoint("POST", part_type + "/merge-subtasks", self.run_merge_subtask, NODES),
@@ -186,6 +192,13 @@ class InternalApi:
                 ):
                     await response.write(chunk)
         return response
+
+    async def send_small_blobs(self, request: web.Request) -> web.Response:
+        digests = (await read_message(request, list[str]))[:MAX_SMALL_BLOB_COUNT]
+        blobs = (await self._open_archive(request)).store.blobs
+        reading = asyncio.to_thread(encode_small_blobs, blobs, digests)
+        body = await self._node.disk.watch_request(reading)
+        return web.Response(body=body, content_type=BINARY_TYPE)
 
     async def list_packs(self, request: web.Request) -> web.Response:
         listing = asyncio.to_thread(

@@ -24,6 +24,12 @@ from refbank.replication.downloads import (
 )
 from refbank.replication.reconstruction import Reconstructor
 from refbank.server.archive.downloader import Downloader
+from refbank.server.archive.small_blobs import (
+    MAX_SMALL_BLOB_COUNT,
+    SMALL_BLOBS_PATH,
+    store_small_blobs,
+)
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.distribution_tree import list_plant_nodes
 from refbank.server.cluster.peers import rank_members
@@ -37,6 +43,7 @@ Ts = TypeVarTuple("Ts")
 _CONCURRENT_TRANSFER_COUNT = 8
 _CONCURRENT_PACK_COUNT = 4
 _SMALL_BLOB_TIMEOUT_SECONDS = 30.0
+_BUNDLE_TIMEOUT_SECONDS = 2.0  # after which each blob is fetched by itself, from any node
 _MANY_BLOB_COUNT = 512  # If more are missing, copying packs is likely to be faster.
 
 
@@ -106,15 +113,41 @@ class BlobFetcher:
 
     async def find_missing_blobs(self, digests: Iterable[str]) -> list[str]:
         """Return the absent blobs. If there are many, first copy the packs that hold them."""
-        missing = await asyncio.to_thread(self._blobs.find_missing, list(digests))
+        if not (digests := list(digests)):
+            return []
+        missing = await asyncio.to_thread(self._blobs.find_missing, digests)
         if len(missing) > _MANY_BLOB_COUNT:
             await self.copy_packs()
             missing = await asyncio.to_thread(self._blobs.find_missing, missing)
         return missing
 
+    async def _fetch_small_blobs(self, missing: list[str], source_id: str | None) -> list[str]:
+        """Try one request to a node of this storage group. Return the blobs that remain."""
+        source, peers = self._catalog.members.get(source_id or ""), self._peers
+        if (
+            not 1 < len(missing) <= MAX_SMALL_BLOB_COUNT
+            or self.local_sources
+            or self._catalog.feature_level < FEATURE_LEVEL_0_6
+            or source is None
+            or source == peers.member
+            or source.group is None
+            or (source.group, source.site) != (peers.member.group, peers.member.site)
+            or peers.is_slow(source)
+            or peers.is_congested()
+        ):
+            return missing
+        path = SMALL_BLOBS_PATH.format(part_type=self._part_type)
+        try:
+            body = await peers.call_peer(
+                source, "POST", path, message=missing, timeout_seconds=_BUNDLE_TIMEOUT_SECONDS
+            )
+            return await asyncio.to_thread(store_small_blobs, self._blobs, body, missing)
+        except (RefbankError, msgspec.DecodeError):
+            return missing
+
     async def fetch_blobs(self, digests: Iterable[str], source_id: str | None = None) -> None:
         """Store each absent blob durably, asking `source_id` first. Raises MissingBlobError."""
-        missing = await self.find_missing_blobs(digests)
+        missing = await self._fetch_small_blobs(await self.find_missing_blobs(digests), source_id)
         remaining, errors = iter(missing), []
 
         async def fetch_remaining() -> None:

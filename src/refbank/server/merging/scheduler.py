@@ -250,7 +250,9 @@ class MergeScheduler:
             merge.cancel()
             renewal.cancel()
             self._services.space.release_space(name, "merge")
-            await lease.release()
+            head = self._catalog.heads.get(name)
+            if head is None or head.version != publication.tracker.version:  # A commit ends it.
+                await lease.release()
 
 
 def _record_failure(work: PendingWork) -> None:

@@ -548,7 +548,9 @@ OPERATIONS = {
     "restore_orphans": Operation(
         "Put orphans back into the ledger, with their receipts.", list[Orphan], OrphanRequest
     ),
-    "discard_orphans": Operation("Delete orphans for good.", list[Orphan], OrphanRequest),
+    "discard_orphans": Operation(
+        "Delete orphans for good.", list[Orphan], OrphanRequest, audit.ReasonQuery
+    ),
     "wait_until_backed_up": Operation(
         "Say whether a backup has all removals so far. Waits a few seconds for a follower.",
         backups.BackupStatus,

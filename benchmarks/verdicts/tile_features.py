@@ -1,6 +1,7 @@
 """Writes tile_normal.npy and tile_defective.npy, the real features that the benchmarks read.
 
 A `_sources.npy` file beside each holds two rows: each image's physical tile, and its exposure.
+A `_classes.npy` file holds each image's defect class.
 
 Usage: python -m benchmarks.verdicts.tile_features IMAGE_DIRECTORY OUTPUT_DIRECTORY
 It needs torch, transformers and pillow. IMAGE_DIRECTORY is a clone of the GitHub repository
@@ -65,6 +66,8 @@ def write_features(image_directory, output_directory, extract_patches):
     for kind, paths in list_paths(image_directory).items():
         exposures = [parse_name(path)[1] for path in paths]
         np.save(output_directory / f"tile_{kind}_sources.npy", [assign_tiles(paths), exposures])
+        classes = [path.relative_to(image_directory).parts[0][3:].lower() for path in paths]
+        np.save(output_directory / f"tile_{kind}_classes.npy", classes)
         features = [extract_patches(load_image(path)) for path in paths]
         np.save(output_directory / f"tile_{kind}.npy", features)
 

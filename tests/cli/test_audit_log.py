@@ -159,7 +159,20 @@ def test_a_restore_keeps_the_records(cli, create_rows, monkeypatch, is_following
     with LocalCluster(Path("new").absolute(), 1) as cluster:
         cli.read_text("restore", "backup", "--config", cluster.client_config_path)
         assert read_records(cluster.create_client()) == expected
+        cli.read_text("verify", "door", "--config", cluster.client_config_path)
         cli.read_text("backup", "backup", "--verify", "--config", cluster.client_config_path)
+
+
+def test_a_restore_takes_newer_audit_entries_from_an_old_data_directory(cli, create_rows):
+    with LocalCluster(Path("old").absolute(), 1) as cluster:
+        client, directory = cluster.create_client(), cluster.get_data_directory(0)
+        client.create_part_type("door", 16, 1000)
+        cli.read_text("backup", "backup", "--config", cluster.client_config_path)
+        expected = add_published_and_pending_records(client, create_rows)[-1]
+    with LocalCluster(Path("new").absolute(), 1) as cluster:
+        config = cluster.client_config_path
+        cli.read_text("restore", "backup", "--old-data-directory", directory, "--config", config)
+        assert cluster.create_client().list_audit_entries() == expected
 
 
 def has_version_and_credentials(directory):

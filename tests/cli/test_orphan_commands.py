@@ -75,7 +75,7 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
     assert "does not exist" in cli.read_error("orphans", "restore", "dor")
     commands = [
         ("restore", "door", orphan_ids[0]),
-        ("discard", "door", orphan_ids[1], "--yes"),
+        ("discard", "door", orphan_ids[1], "--yes", "--reason", "defective"),
         ("restore", "door"),
     ]
     for arguments, expected_id in zip(commands, orphan_ids, strict=True):
@@ -84,6 +84,8 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
         assert cli.read_json("orphans", *arguments) == []
     assert cli.read_json("orphans", "discard", "door") == []
     assert client.list_orphans() == []
+    (entry,) = client.list_audit_entries("door", action="orphan_discard")
+    assert (entry.description, entry.reason) == (f"contribution_id={orphan_ids[1]}", "defective")
 
 
 def test_a_discard_that_a_node_failure_interrupts_can_be_repeated(cli, cluster, orphan_ids):

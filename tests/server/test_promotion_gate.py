@@ -28,6 +28,7 @@ from refbank.server.quality.gate import PromotionGate
 from refbank.server.quality.records import PartTypeRecords
 from refbank.server.quality.registrations import Registrations
 from refbank.server.review.ledger_view import LedgerView, read_tail
+from refbank.storage.blobs import MissingBlobError
 
 CAP, THRESHOLD = 10.5, 10.0
 STATION = Credential(credential_id="first", role="station", subject="line-1")
@@ -54,11 +55,11 @@ class Plant:
     def _create_services(self, create_services):
         async def run_function(_, function_name, directory, *arguments, **options):
             if function_name.endswith(":build_draft"):
-                return build_draft(directory, *arguments, **options)
+                changes = {key: options[key] for key in ("withdrawals", "removals", "records")}
+                return build_draft(directory, *arguments[:5], [], 0.0, 1, **changes)  # no tree
             return [1] * len(arguments[-1])  # the costs of retractions
 
         services = create_services()
-        services.tree_runner.run_tree.return_value = []
         services.workers.run_function = run_function
         return services
 
@@ -247,6 +248,22 @@ async def test_registrations_and_the_set_are_refused_beyond_their_limits(plant, 
     await plant.sets.remove_part(plant.archive, PartRemovalQuery(part_id="a"), "ada")
     await plant.add_part("c", "good", patches)
     assert len(await RecordSet(plant.archive).read_latest()) == 8
+
+
+async def test_lost_patches_are_named_and_a_repetition_stores_them_again(plant, nodes):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
+    await plant.register_defect("crack", crack)
+    candidate = await plant.publish_rows(crack + 0.1)
+    blob = (await RecordSet(plant.archive).read_latest())["defect/line-1/crack"].blob
+    for node in nodes:
+        node.blobs.delete(blob)
+    plant.archive.fetcher.fetch_blobs = AsyncMock(side_effect=MissingBlobError(blob))
+    plant.archive.confirm_missing_blobs = AsyncMock(return_value=[blob])
+    with pytest.raises(UnavailableError, match="patches of defect_id='crack' of station_id="):
+        await plant.list_blocking_ids(stable, candidate)
+    del plant.archive.fetcher.fetch_blobs
+    await plant.register_defect("crack", crack)
+    assert await plant.list_blocking_ids(stable, candidate) == ["crack"]
 
 
 @pytest.mark.parametrize("seed", range(8))

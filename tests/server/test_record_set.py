@@ -25,7 +25,7 @@ def create_entry():
 async def store_part(node, patches, key="part/a"):
     """Without `patches`, delete the key."""
     record = msgspec.structs.replace(create_record("ada"), value=None if patches is None else PART)
-    return await RecordSet(node.archive).update_value(key, lambda _: Update(record, patches))
+    return await RecordSet(node.archive).update_value(key, lambda _: Update(record), patches)
 
 
 async def list_records(node):
@@ -38,6 +38,8 @@ async def test_a_record_is_on_a_majority_with_its_patches_and_starts_no_version(
         assert node.archive.copies.list_entries() == [record]
         assert record.blob in node.blobs
     assert await nodes[0].read_record(keys.PENDING + "p") is None
+    tails = await nodes[0].coordinator.transact(reads=[keys.TAILS])  # as each status reads them
+    assert list(tails.records) == [keys.format_removal_revision_key("p")]
     assert await RecordSet(nodes[1].archive).read_latest() == {"part/a": record}
 
 
@@ -60,6 +62,7 @@ async def test_the_next_version_lists_a_record_once_and_frees_its_copy(nodes):
     assert history.records.is_listed(entry, 1)
     await node.archive.reconcile_copies()
     assert node.archive.copies.list_entries() == []
+    assert not (await node.coordinator.transact(reads=[keys.RECORDS])).records
     assert await list_records(nodes[1]) == [entry]
     assert (await RecordSet(node.archive).list_records(1)).records == []
 
@@ -121,7 +124,7 @@ async def test_of_concurrent_updates_of_one_key_each_sees_the_earlier_ones(nodes
 async def test_a_node_repeats_the_records_that_the_cluster_has_lost(nodes, create_rows):
     node = nodes[0]
     record = await store_part(node, create_rows(5, 1))
-    await node.coordinator.transact(deletes=[keys.format_tail_prefix("p")])
+    await node.coordinator.transact(deletes=[keys.format_record_tail_prefix("p")])
     await node.archive.reconcile_copies()
     assert (node.archive.orphans, await list_records(node)) == ([], [])
     archives = SimpleNamespace(list_opened=lambda: [node.archive])

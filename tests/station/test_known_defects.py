@@ -31,8 +31,8 @@ class Scene:
         """Return nine different parts that score 0. The second is `normal`."""
         return list(np.roll(self._first_rows[:180], 20, axis=0).reshape(9, 20, -1))
 
-    def open_station(self):
-        station = self.line.open_station()
+    def open_station(self, **options):
+        station = self.line.open_station(**options)
         station.wait_until_ready()
         return station
 
@@ -105,7 +105,8 @@ def test_an_override_is_durable_and_ends_once_the_defect_fails(scene, line, stat
     receipt = scene.submit_vectors(station, scene.defect)
     station.override_known_defect("scratch-17")
     station.close()
-    with scene.open_station() as reopened:
+    # Its sync may register the defect again, and the gate would then keep `stable` behind.
+    with scene.open_station(channel="latest") as reopened:
         assert reopened.inspect_part(scene.normal).outcome == "pass"
         line.wait_until(lambda: line.list_problem_kinds() == ["known_defect_overridden"])
         line.retract_contribution(receipt)

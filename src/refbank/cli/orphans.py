@@ -12,6 +12,7 @@ from refbank.cli.options import (
     ConfigOption,
     JsonOption,
     PartTypeArgument,
+    ReasonOption,
     open_client,
 )
 from refbank.cli.output import format_time, print_json, print_records
@@ -135,6 +136,7 @@ def restore_orphans(
 def discard_orphans(
     part_type: PartTypeArgument,
     contribution_ids: IdsArgument = None,
+    reason: ReasonOption = None,
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -146,5 +148,7 @@ def discard_orphans(
             orphan_count = sum(len(ids) for _, ids in batches)
             question = f"Delete {orphan_count} acknowledged orphans for good?"
             typer.confirm(question, abort=True, err=True)
-        orphans = [item for batch in batches for item in client.discard_orphans(*batch)]
+        orphans = [
+            item for batch in batches for item in client.discard_orphans(*batch, reason=reason)
+        ]
     _print_orphans(orphans, as_json)

@@ -1,4 +1,4 @@
-"""Reads the removals, deletions and revocations that a backup lacks from an old data directory."""
+"""Reads the decisions and audit entries that a backup lacks from an old data directory."""
 
 from __future__ import annotations
 
@@ -15,21 +15,22 @@ from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.ledger import Removal
+from refbank.protocol.records import unite_records
 from refbank.protocol.removals import StoredRemoval, list_chunk_removals, unite_removals
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster.administration import apply_revocations
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.ledger.side_tables import decode_side_tables
-from refbank.server.ledger.tail import select_removals
+from refbank.server.ledger.tail import Entry, select_records, select_removals
+from refbank.server.quality.cluster_records import AUDIT_DIRECTORY_NAME
 from refbank.storage.blobs import MissingBlobError
 
 logger = logging.getLogger(__name__)
 
 
-def _read_published_removals(
-    directory: Path, head: Head | None, after_version: int
-) -> list[Removal]:
-    store, removals = PartTypeStore(directory), list[Removal]()
+def _read_published_entries(directory: Path, head: Head | None, after_version: int) -> list[Entry]:
+    """Return the removals and records of the versions after `after_version`."""
+    store, entries = PartTypeStore(directory), list[Entry]()
     store.blobs.keeps_corrupt_files = True
     ledgers = {item.version: item.ledger for item in store.history.list_versions(after_version)}
     with contextlib.suppress(MissingBlobError):  # The index is not synced, so it can end early.
@@ -40,10 +41,11 @@ def _read_published_removals(
             ledgers[manifest.version] = manifest.ledger
     for version, digest in sorted(ledgers.items()):
         try:
-            removals += list_chunk_removals(read_ledger_chunk(store.blobs, digest))
+            chunk = read_ledger_chunk(store.blobs, digest)
+            entries += [*list_chunk_removals(chunk), *chunk.records]
         except MissingBlobError:
             logger.warning("%s lacks the removals of version=%d, if any", directory, version)
-    return removals
+    return entries
 
 
 def _exclude_parts(removals: Sequence[Removal], entry: BackupEntry) -> tuple[Removal, ...]:
@@ -66,13 +68,16 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
         return entry
     directory = data_directory / PART_TYPES_DIRECTORY_NAME / part_type_id
     removals: list[StoredRemoval] = list(entry.removals)
+    records = list(entry.records)
     if directory.is_dir():
-        removals += _read_published_removals(directory, catalog.heads.get(name), entry.version)
-        copies = EntryCopies(directory).list_entries()
-        removals += select_removals(copies)
+        entries = _read_published_entries(directory, catalog.heads.get(name), entry.version)
+        entries += EntryCopies(directory).list_entries()
+        removals += select_removals(entries)
+        records += (record for record in select_records(entries) if record.audit)
     if update := catalog.create_update((0, 0)):
         removals += decode_side_tables(update.records, name)
-    return replace(entry, removals=_exclude_parts(unite_removals(removals), entry))
+    kept = _exclude_parts(unite_removals(removals), entry)
+    return replace(entry, removals=kept, records=tuple(unite_records(records)))
 
 
 def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:
@@ -108,7 +113,7 @@ def add_old_removals(
                 continue
             entry = BackupEntry(part_type=part_type, version=0, digest=None)
             kept_id = entries.setdefault(name, entry).part_type.part_type_id
-            if kept_id != part_type_id and _add_removals(entry, catalog, path) != entry:
+            if kept_id != part_type_id and _add_removals(entry, catalog, path).removals:
                 is_undeleted = any(
                     e.part_type.part_type_id == kept_id for e in index.deleted_entries
                 )
@@ -130,8 +135,12 @@ def add_old_removals(
                 name,
             )
     revoked_ids = {key for catalog in catalogs.values() for key in catalog.revoked_ids}
+    copies = (
+        e for path in catalogs for e in EntryCopies(path / AUDIT_DIRECTORY_NAME).list_entries()
+    )
     return replace(
         index,
+        records=tuple(unite_records([*index.records, *select_records(copies)])),
         credentials=tuple(apply_revocations(index.credentials, revoked_ids)),
         entries=tuple(
             entry

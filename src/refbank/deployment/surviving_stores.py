@@ -30,6 +30,7 @@ _UNION_KEYS = (
     keys.AUDIT_RECORDS,
     keys.BACKUP,
     keys.CREDENTIALS,
+    keys.RECORDS,
     keys.UNMATCHED_RETRACTIONS,
     keys.WITHDRAWN_APPROVALS,
     keys.QUOTAS,

@@ -31,6 +31,7 @@ AuditAction = Literal[
     "dismissal",
     "evaluation_part_removal",
     "kept_copies",
+    "orphan_discard",
     "override",
     "promotion",
     "promotion_policy",

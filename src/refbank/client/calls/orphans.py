@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
-from refbank.client.calls.base import BaseCalls, create_message
+from refbank.client.calls.base import BaseCalls, create_message, encode_reason
 from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.orphans import Orphan, OrphanRequest
@@ -23,13 +23,25 @@ class OrphanCalls(BaseCalls):
         return await self._change_orphans(part_type, "restore", contribution_ids, timeout_seconds)
 
     async def discard_orphans(
-        self, part_type: str, contribution_ids: Sequence[str], *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        contribution_ids: Sequence[str],
+        *,
+        reason: str | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> list[Orphan]:
         """Delete orphans for good from the reachable nodes; return them."""
-        return await self._change_orphans(part_type, "discard", contribution_ids, timeout_seconds)
+        return await self._change_orphans(
+            part_type, "discard", contribution_ids, timeout_seconds, reason
+        )
 
     async def _change_orphans(
-        self, part_type: str, action: str, contribution_ids: Sequence[str], timeout_seconds: float
+        self,
+        part_type: str,
+        action: str,
+        contribution_ids: Sequence[str],
+        timeout_seconds: float,
+        reason: str | None = None,
     ) -> list[Orphan]:
         """`part_type` is as in `Orphan`: a name, or the ID of a lost part type."""
         name = get_part_type_name(part_type)
@@ -38,4 +50,11 @@ class OrphanCalls(BaseCalls):
         message = create_message(
             OrphanRequest, contribution_ids=contribution_ids, part_type_id=part_type_id
         )
-        return await self._request("POST", path, list[Orphan], timeout_seconds, message=message)
+        return await self._request(
+            "POST",
+            path,
+            list[Orphan],
+            timeout_seconds,
+            message=message,
+            query=encode_reason(reason),
+        )

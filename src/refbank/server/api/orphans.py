@@ -11,6 +11,7 @@ from refbank.errors import NotFoundError
 from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.orphans import OrphanRequest
 from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
+from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import create_json_response, parse_parameters, read_message
 from refbank.server.api.routes import ADMINISTRATORS, NODES, PART_TYPE, READERS, Endpoint
 from refbank.server.archive.archives import SHADOWED_ID_SUFFIX
@@ -19,6 +20,7 @@ from refbank.server.archive.entry_copies import (
     MISSING_BLOBS_PATH,
     read_all_copies,
 )
+from refbank.server.cluster.audit_records import format_subject
 from refbank.server.etcd.offline_store import STORE_SNAPSHOT_PATH, read_own_snapshot
 from refbank.server.ingest.orphans import ORPHAN_BLOB_PATH, ORPHANS_PATH
 from refbank.server.node import Node
@@ -82,7 +84,14 @@ class OrphanApi:
 
     async def discard_orphans(self, request: web.Request) -> web.Response:
         name, message = _get_part_type(request), await self._resolve_request(request)
-        return create_json_response(await self._orphans.discard_orphans(name, message))
+        subject, attribution = format_subject("part-type", name), read_attribution(request)
+        if orphans := await self._orphans.discard_orphans(name, message):
+            description = f"contribution_id={orphans[0].contribution_id}"
+            description += f" and {len(orphans) - 1} more" * (len(orphans) > 1)
+            record = attribution.create_record(subject, "orphan_discard", description)
+            await self._node.cluster_records.commit_records([record])
+            await self._node.cluster_records.confirm_subject(subject)
+        return create_json_response(orphans)
 
     async def find_own_orphans(self, _: web.Request) -> web.Response:
         return create_json_response(await self._orphans.find_own_orphans())

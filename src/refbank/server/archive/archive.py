@@ -260,6 +260,7 @@ class Archive:
         """Return the tail from the store, once the history index has the head of that instant."""
         indexed_version = self.version
         reads = [keys.HEADS + self.name, keys.format_entry_prefix(self.name)]
+        reads.append(keys.format_record_prefix(self.name))
         result = await self.coordinator.store.transact(reads=reads)
         head = decode_head(result.records, self.name)
         await self.catch_up(head)

@@ -47,9 +47,12 @@ class Attribution:
     author: str
     reason: str | None = None
 
-    def encode_puts(self, subject: str, action: AuditAction, description: str) -> dict[str, bytes]:
-        """Return the puts that belong in the transaction of the change."""
+    def create_record(self, subject: str, action: AuditAction, description: str) -> LedgerRecord:
         record = create_audit_record(
             action, author=self.author, reason=self.reason, description=description
         )
-        return encode_audit_records(msgspec.structs.replace(record, key=subject))
+        return msgspec.structs.replace(record, key=subject)
+
+    def encode_puts(self, subject: str, action: AuditAction, description: str) -> dict[str, bytes]:
+        """Return the puts that belong in the transaction of the change."""
+        return encode_audit_records(self.create_record(subject, action, description))

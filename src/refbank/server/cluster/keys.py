@@ -45,6 +45,8 @@ BACKUP_STATE = "backup/state"  # with the followers; absent until the first back
 PENDING_DECISIONS = "backup/pending/"  # by subject and ID; a deletion of the subject keeps them
 
 TAILS = "tail/"
+# The tails' confirmed records. They can wait for months, so no read of all tails includes them.
+RECORDS = "records/"
 PENDING = "pending/"  # written by each change to a part type's tail; deleted by the commit
 LEASES = "leases/"
 HOLDS = "holds/"  # while present, the part type's tail does not grow
@@ -76,7 +78,15 @@ def list_part_type_keys(part_type: str) -> list[str]:
     )
     kinds = ("rejected", "sequences", "quotas", "withdrawals", "withdrawn-approvals", "radii")
     reviews = [f"{REVIEWS}{kind}/" for kind in kinds]
-    nested = (TAILS, HELD_UPLOADS, KEPT_COPIES, SCREENING_STATES, UNMATCHED_RETRACTIONS, *reviews)
+    nested = (
+        TAILS,
+        RECORDS,
+        HELD_UPLOADS,
+        KEPT_COPIES,
+        SCREENING_STATES,
+        UNMATCHED_RETRACTIONS,
+        *reviews,
+    )
     return [*(key + part_type for key in named), *(f"{key}{part_type}/" for key in nested)]
 
 
@@ -101,13 +111,17 @@ def format_removal_prefix(part_type: str) -> str:
     return f"{format_entry_prefix(part_type)}removal/"
 
 
+def format_record_tail_prefix(part_type: str) -> str:
+    return f"{RECORDS}{part_type}/"
+
+
 def format_record_prefix(part_type: str) -> str:
-    return f"{format_entry_prefix(part_type)}record/"
+    return f"{format_record_tail_prefix(part_type)}entries/"
 
 
 def format_record_marker_key(part_type: str, record_key: str) -> str:
     """Each record with `record_key` writes it, so that concurrent ones conflict."""
-    return f"{format_tail_prefix(part_type)}record-markers/{record_key}"
+    return f"{format_record_tail_prefix(part_type)}markers/{record_key}"
 
 
 def format_removal_revision_key(part_type: str) -> str:
@@ -147,7 +161,6 @@ def list_prefixes_except_retractions(part_type: str) -> list[str]:
         format_contribution_key(part_type, ""),
         format_withdrawal_prefix(part_type),
         format_staged_prefix(part_type),
-        format_record_prefix(part_type),
         f"{format_tail_prefix(part_type)}sequences/",
     ]
 

@@ -47,6 +47,7 @@ RECOVERED_KEYS = (
     keys.CATALOG,
     keys.CREDENTIALS,
     keys.TAILS,
+    keys.RECORDS,
     keys.REVIEWS,
     keys.FIRST_VERSION,
     keys.BACKUP,

@@ -32,7 +32,6 @@ class Update:
     """A new value of one key."""
 
     record: LedgerRecord
-    patches: Vectors | None = None  # become the record's blob
     # Whether it also conflicts with concurrent records of other keys, as it must near a limit.
     is_exclusive: bool = False
 
@@ -58,7 +57,7 @@ class RecordSet(Ledger):
 
     def _needs_version(self, snapshot: LedgerSnapshot) -> bool:
         """Records wait for the next version. They never start a first one, which would be empty."""
-        values = (r.value for key, r in snapshot.records.items() if key.startswith(keys.TAILS))
+        values = (r.value for key, r in snapshot.records.items() if key.startswith(keys.RECORDS))
         return self._head_key in snapshot.records and sum(map(len, values)) > MAX_IDLE_TAIL_BYTES
 
     async def write_patches(self, patches: Vectors) -> str:
@@ -68,26 +67,33 @@ class RecordSet(Ledger):
         return digest
 
     async def update_value(
-        self, key: str, decide: Callable[[dict[str, LedgerRecord]], Update | None]
+        self,
+        key: str,
+        decide: Callable[[dict[str, LedgerRecord]], Update | None],
+        patches: Vectors | None = None,
     ) -> LedgerRecord | None:
         """Return the latest record of `key` once it is confirmed.
 
         `decide` gets the latest record of every key, and returns None to change nothing. It runs
-        again if the key changes meanwhile.
+        again if the key changes meanwhile. `patches` become the record's blob, and a repetition
+        stores them again.
         """
         name, marker_key = self._name, keys.format_record_marker_key(self._name, key)
         while True:
             snapshot = await self._read_snapshot(marker_key)
             latest = self._compute_latest(snapshot)
             if (update := await asyncio.to_thread(decide, latest)) is None:
-                if (record := latest.get(key)) is not None and record in snapshot.tail.records:
+                record = latest.get(key)
+                if record is not None and record.blob is not None and patches is not None:
+                    await self._replicate_blobs(snapshot, [await self.write_patches(patches)])
+                if record is not None and record in snapshot.tail.records:
                     await self._archive.replicate_entries([record])  # Its writer may have crashed.
                 return record
             record = msgspec.structs.replace(
                 update.record,
                 key=key,
                 sequence=compute_next_sequence(latest.get(key), update.record.created_at),
-                blob=None if update.patches is None else await self.write_patches(update.patches),
+                blob=None if patches is None else await self.write_patches(patches),
             )
             checked_keys = await self._replicate_blobs(snapshot, list_live_blobs({key: record}))
             if update.is_exclusive:

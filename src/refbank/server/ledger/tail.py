@@ -106,6 +106,7 @@ class Tail:
     @classmethod
     def decode(cls, records: Mapping[str, Record], part_type: str) -> Tail:
         values = list_values(records, keys.format_entry_prefix(part_type))
+        values += list_values(records, keys.format_record_prefix(part_type))
         # Release 0.5.0 writes neither key, and all of its removals need a version.
         due_at = math.inf if keys.format_removal_revision_key(part_type) in records else -math.inf
         if record := records.get(keys.format_removal_time_key(part_type)):

@@ -301,5 +301,10 @@ def create_commit_transaction(
     return Transaction(
         {**merger_condition, keys.ROLLBACKS + part_type: 0, **revisions},
         puts,
-        [*tail_keys, keys.LEASES + part_type, keys.HOLDS + part_type],
+        [
+            *tail_keys,
+            keys.format_record_tail_prefix(part_type),
+            keys.LEASES + part_type,
+            keys.HOLDS + part_type,
+        ],
     )

@@ -25,7 +25,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.tail import select_records
 
 AUDIT_COPIES_PATH = "/internal/audit-copies"
-_DIRECTORY_NAME = "audit"
+AUDIT_DIRECTORY_NAME = "audit"
 _BATCH_RECORD_COUNT = 100  # The metadata store limits a transaction's operations.
 _RECONCILIATION_INTERVAL_SECONDS = 3600.0
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
@@ -41,7 +41,10 @@ def _split_records(records: Sequence[LedgerRecord]) -> list[Sequence[LedgerRecor
 class ClusterRecords:
     def __init__(self, coordinator: Coordinator, data_directory: Path) -> None:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
-        self._peers, self._copies = coordinator.peers, EntryCopies(data_directory / _DIRECTORY_NAME)
+        self._peers, self._copies = (
+            coordinator.peers,
+            EntryCopies(data_directory / AUDIT_DIRECTORY_NAME),
+        )
         self._reconciled_epoch, self._reconciliation_due_at = -1, 0.0
 
     async def list_records(self, subject: str | None = None) -> list[LedgerRecord]:

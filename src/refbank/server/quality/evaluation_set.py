@@ -29,7 +29,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.ingest.record_set import RecordSet, Update
 from refbank.server.quality.metrics import check_evaluation_set, compare_reports, create_report
 from refbank.server.quality.records import PartTypeRecords
-from refbank.server.quality.version_scorer import VersionScorer
+from refbank.server.quality.version_scorer import VersionScorer, check_patches
 from refbank.server.scoring.service import ScoringService
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -101,9 +101,11 @@ class EvaluationSets:
                     f"part_id={part.part_id!r} with other patches or another label; remove it first"
                 )
             is_near = _check_limits(archive, [part, *(item for item, _ in select_parts(latest))])
-            return Update(replace(create_record(author), value=part), patches, is_near)
+            return Update(replace(create_record(author), value=part), is_near)
 
-        record = await self._records.update_value(archive, key, decide, "add an evaluation part")
+        record = await self._records.update_value(
+            archive, key, decide, "add an evaluation part", patches
+        )
         assert record is not None
         return _create_message(record)
 
@@ -149,6 +151,7 @@ class EvaluationSets:
         scores = cache[manifest.digest] = cache.pop(manifest.digest, {})
         if len(cache) > _CACHED_VERSION_COUNT:
             del cache[next(iter(cache))]
+        await check_patches(archive, {b: f"part_id={part.part_id!r}" for part, b in parts})
         scorer = VersionScorer(
             self._scoring, archive, manifest, retry_seconds=_LOAD_TIMEOUT_SECONDS
         )

@@ -27,7 +27,12 @@ from refbank.server.quality.added_rows import read_added_ids, search_rows
 from refbank.server.quality.evaluation_set import select_parts
 from refbank.server.quality.metrics import compute_threshold, compute_threshold_rank
 from refbank.server.quality.registrations import Registrations, format_defect_key
-from refbank.server.quality.version_scorer import PartScore, VersionScorer, read_patches
+from refbank.server.quality.version_scorer import (
+    PartScore,
+    VersionScorer,
+    check_patches,
+    read_patches,
+)
 from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.scoring.service import ScoringService
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -300,12 +305,19 @@ class PromotionGate:
         )
         if len(added_ids) == 0:
             return []
+        known = self._first_patches.setdefault(archive, _FirstPatches())
+        names = {blob: f"part_id={part.part_id!r}" for part, blob in parts}
+        names |= {
+            blob: f"defect_id={item.defect_id!r} of station_id={item.station_id!r}"
+            for item, blob in defects
+            if blob not in known.patches
+        }
+        await check_patches(archive, names)
         scorer = VersionScorer(
             self._scoring, archive, stable, retry_seconds=_RETRY_SECONDS, without_removed_rows=True
         )
         comparison, blocks = _Comparison(archive, scorer, added_ids), list[_Block]()
         if defects:
-            known = self._first_patches.setdefault(archive, _FirstPatches())
             blocks += await comparison.check_defects(
                 defects, known, stable.digest, candidate.digest
             )

@@ -13,6 +13,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.features import FeatureLevel
 from refbank.server.ingest.record_set import RecordSet, Update
+from refbank.vectors import Vectors
 
 MAX_HOURLY_RECORD_COUNT = 1024
 
@@ -48,9 +49,12 @@ class PartTypeRecords:
         key: str,
         decide: Callable[[dict[str, LedgerRecord]], Update | None],
         action: str,
+        patches: Vectors | None = None,
     ) -> LedgerRecord | None:
         """Like `RecordSet.update_value`. No promotion that ignores the value follows its return."""
-        record = await (await self.open_for_writing(archive, action)).update_value(key, decide)
+        record = await (await self.open_for_writing(archive, action)).update_value(
+            key, decide, patches
+        )
         await self.rerun_gate(archive.name)
         return record
 

@@ -101,9 +101,9 @@ class Registrations:
                         f"of {max_count} registered defects; see `refbank defects list`"
                     )
             is_near = any(is_near_limit(new_count, limit) for _, new_count, limit in limits)
-            return Update(replace(create_record(author), value=defect), patches, is_near)
+            return Update(replace(create_record(author), value=defect), is_near)
 
-        await self._records.update_value(archive, key, decide, "register a defect")
+        await self._records.update_value(archive, key, decide, "register a defect", patches)
 
     async def unregister_defect(
         self, archive: Archive, station_id: str, defect_id: str, author: str

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -30,6 +30,15 @@ _RETRY_DELAY_SECONDS = 0.3
 class PartScore(NamedTuple):
     score: float
     farthest_patch: Vectors  # one row
+
+
+async def check_patches(archive: Archive, names: Mapping[str, str]) -> None:
+    """Fetch the blobs that are the keys of `names`, or name one that every node has lost."""
+    if lost := await archive.fetch_record_blobs(list(names)):
+        raise UnavailableError(
+            f"no node has the patches of {names[lost[0]]} of part_type={archive.name!r}; add them "
+            "again, or remove the part or dismiss the defect"
+        )
 
 
 async def read_patches(archive: Archive, blobs: Sequence[str]) -> list[Vectors]:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import math
 from pathlib import Path
 
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
@@ -15,6 +16,9 @@ from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.vectors import compute_vectors_digest
+
+# Each renewal is kept for good, and most versions move a threshold a little.
+_MIN_RELATIVE_CHANGE = 0.01
 
 logger = logging.getLogger(__name__)
 
@@ -52,10 +56,13 @@ class DefectRegistrar:
         cap: float,
     ) -> None:
         cap, client = min(cap, MAX_DISTANCE), bank.client
-        if registered is None or (threshold, cap, client.credential_id) != (
-            registered.threshold,
-            registered.threshold_cap,
-            registered.credential_id,
+        if not (
+            registered is not None
+            and registered.credential_id == client.credential_id
+            and (1 - _MIN_RELATIVE_CHANGE) * registered.threshold_cap
+            <= cap
+            <= registered.threshold_cap
+            and math.isclose(threshold, registered.threshold, rel_tol=_MIN_RELATIVE_CHANGE)
         ):
             client.renew_defect_threshold(
                 bank.part_type,

@@ -11,9 +11,16 @@ from pathlib import Path
 
 import msgspec
 
-from refbank.banks.store import iterate_chain, open_blob_store, read_ledger_chunk, read_manifest
+from refbank.banks.store import (
+    iterate_chain,
+    list_stored_shard_blobs,
+    open_blob_store,
+    read_ledger_chunk,
+    read_manifest,
+)
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.formats import decode_record
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
@@ -43,6 +50,13 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     digest: str | None
     removals: tuple[Removal, ...] = ()  # those that its versions do not record
     records: tuple[LedgerRecord, ...] = ()  # likewise
+    channel: ChannelState = ChannelState()  # Its `stable` is at most `version`.
+    # The blob digest of the `stable` whose shards have been copied, unless that is the head.
+    copied_stable_digest: str | None = None
+
+    def list_served_digests(self) -> list[str]:
+        """Return the manifests whose recomputable blobs the backup may hold."""
+        return [digest for digest in (self.digest, self.copied_stable_digest) if digest]
 
 
 class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
@@ -220,8 +234,7 @@ def list_entry_blobs(
         raise InvalidInputError(
             f"blob {error.digest} in {blobs.directory} is missing or corrupt"
         ) from error
-    recomputable = read_manifest(blobs, entry.digest).list_recomputable_blobs()
-    return permanent, [digest for digest in dict.fromkeys(recomputable) if digest in blobs]
+    return permanent, list_stored_shard_blobs(blobs, entry.digest)
 
 
 def _iterate_chunks(directory: Path, entry: BackupEntry) -> Iterator[LedgerChunk]:

@@ -7,6 +7,7 @@ a long pass nor a restore delays them. The next pass moves them into the index.
 from __future__ import annotations
 
 import contextlib
+import math
 import secrets
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -19,6 +20,7 @@ from refbank.banks.backup import BackupEntry, BackupIndex, read_backup_index
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.backups import SubjectState
+from refbank.protocol.channels import ChannelState, VersionPointer
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Removal
 from refbank.protocol.records import LedgerRecord, unite_records
@@ -97,6 +99,25 @@ def _read_decision_file(path: Path) -> DecisionFile:
     )
 
 
+def _select_channel(entry: BackupEntry, states: Iterable[ChannelState]) -> ChannelState:
+    """Return the newest state. A promotion of a version that the backup lacks is lost with it."""
+
+    def get_order(state: ChannelState) -> tuple[float, ...]:
+        version = math.inf if state.stable is None else state.stable.version
+        return state.policy_revision, state.gate_revision, version
+
+    state = max([entry.channel, *states], key=get_order)
+    if state.stable is None or state.stable.version <= entry.version:
+        return state
+    return replace(
+        entry.channel,
+        stable=entry.channel.stable or VersionPointer(entry.version, entry.digest or ""),
+        policy=state.policy,
+        policy_revision=state.policy_revision,
+        gate_revision=state.gate_revision,
+    )
+
+
 def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIndex:
     """Return the union, whatever the order. A new part type gets an entry without a version."""
     entries = {e.part_type.part_type_id: e for e in (*index.entries, *index.deleted_entries)}
@@ -105,6 +126,7 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
     credentials = {item.credential_id: item for item in index.credentials}
     removals = {key: list(entry.removals) for key, entry in entries.items()}
     records = {key: list(entry.records) for key, entry in entries.items()}
+    channels: dict[str, list[ChannelState]] = {}
     cluster_records = list(index.records)
     for file in files:
         cluster_records += file.state.records
@@ -116,9 +138,14 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
             entries.setdefault(key, BackupEntry(part_type=part_type, version=0, digest=None))
             removals.setdefault(key, []).extend(file.removals)
             records.setdefault(key, []).extend(file.records)
+        if part_type is not None:
+            channels.setdefault(part_type.part_type_id, []).append(file.state.channel)
     entries = {
         k: replace(
-            e, removals=tuple(unite_removals(removals[k])), records=tuple(unite_records(records[k]))
+            e,
+            removals=tuple(unite_removals(removals[k])),
+            records=tuple(unite_records(records[k])),
+            channel=_select_channel(e, channels.get(k, ())),
         )
         for k, e in entries.items()
     }

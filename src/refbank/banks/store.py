@@ -18,7 +18,7 @@ from refbank.protocol.ledger import (
 )
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.origins import Origins
-from refbank.storage.blobs import BlobStore
+from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.vectors import Vectors
 
 
@@ -29,6 +29,16 @@ def open_blob_store(directory: Path) -> BlobStore:
 
 def read_manifest(blobs: BlobStore, digest: str) -> Manifest:
     return decode_manifest(bytes(blobs.read(digest)))
+
+
+def list_stored_shard_blobs(blobs: BlobStore, manifest_digest: str) -> list[str]:
+    """Return those recomputable blobs of a manifest that `blobs` has. A rebuilt layout is one."""
+    try:
+        manifest = read_manifest(blobs, manifest_digest)
+    except MissingBlobError:
+        return []
+    digests = [*filter(None, [manifest.layout_digest]), *manifest.list_recomputable_blobs()]
+    return [digest for digest in dict.fromkeys(digests) if digest in blobs]
 
 
 def iterate_chain(blobs: BlobStore, head: Manifest) -> Iterator[Manifest]:

@@ -34,7 +34,7 @@ from refbank.banks.packing import (
     select_missing_packs,
     write_pack,
 )
-from refbank.banks.store import read_manifest
+from refbank.banks.store import list_stored_shard_blobs, read_manifest
 from refbank.cli.downloads import download_missing_blob
 from refbank.cli.output import create_progress, format_time
 from refbank.client.backup_records import copy_records
@@ -47,7 +47,8 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.failpoints import trigger_failpoint
-from refbank.protocol.backups import BackupConfirmation, StorePosition
+from refbank.protocol.backups import BackupConfirmation, StorePosition, format_head_digests
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.identity import (
     ClusterIdentity,
@@ -119,6 +120,13 @@ def _read_head_and_removals(
     return find_manifest(client, name), removals  # It lists those that were published meanwhile.
 
 
+def _read_channel(client: Client, name: str) -> ChannelState:
+    try:
+        return client.get_subject_state(name).channel
+    except NotFoundError:  # A node of release 0.5.0 has no such endpoint, and no channels.
+        return ChannelState()
+
+
 def _count_lost_removals(client: Client, entry: BackupEntry) -> int:
     """Return how many of the removals of `entry` the cluster lacks."""
     lost = list(entry.removals)
@@ -188,12 +196,25 @@ def _copy_version(
                 download_blob(error.digest)
 
 
-def _compact_backup(client: Client, copied: _CopiedVersion) -> None:
+def _copy_stable(client: Client, name: str, blobs: BlobStore, digest: str, verify: bool) -> None:
+    """Like those of the head, these blobs only make a restore faster."""
+    with create_progress() as progress, contextlib.suppress(UnavailableError):
+        download_missing_blob(client, name, blobs, digest, verify=verify)
+        digests = read_manifest(blobs, digest).list_recomputable_blobs()
+        for shard_digest in progress.track(digests, description="shards of stable"):
+            download_missing_blob(client, name, blobs, shard_digest, verify=verify)
+
+
+def _list_served_blobs(blobs: BlobStore, entry: BackupEntry) -> set[str]:
+    return {d for item in entry.list_served_digests() for d in list_stored_shard_blobs(blobs, item)}
+
+
+def _compact_backup(client: Client, copied: _CopiedVersion, entry: BackupEntry) -> None:
     """Delete the superseded blobs, and pack the permanent ones."""
     blobs, head, index, unpacked = copied
     others = list(
         set(decode_digests(blobs.list_digests_compactly())).difference(
-            unpacked, head.list_recomputable_blobs()
+            unpacked, _list_served_blobs(blobs, entry)
         )
     )
     is_packed = index.find_packed(encode_digests(others))
@@ -209,11 +230,9 @@ def _compact_backup(client: Client, copied: _CopiedVersion) -> None:
                 download_missing_blob(client, head.part_type, blobs, error.digest)
 
 
-def _delete_superseded_blobs(copied: _CopiedVersion, base_digest: str) -> None:
-    with contextlib.suppress(MissingBlobError):  # The next compaction repairs the manifest.
-        superseded = set(read_manifest(copied.blobs, base_digest).list_recomputable_blobs())
-        for digest in superseded.difference(copied.head.list_recomputable_blobs()):
-            copied.blobs.delete(digest)
+def _delete_superseded_blobs(blobs: BlobStore, stored: BackupEntry, entry: BackupEntry) -> None:
+    for digest in _list_served_blobs(blobs, stored) - _list_served_blobs(blobs, entry):
+        blobs.delete(digest)
 
 
 def _verify_deleted_entries(directory: Path, index: BackupIndex) -> None:
@@ -299,8 +318,13 @@ class BackupPass:
         self, part_type: PartType, stored: BackupEntry | None, cleanups: list[Callable[[], None]]
     ) -> BackupEntry:
         """Add to `cleanups` what may be deleted once the index has the result."""
+        earlier_channel = _read_channel(self.client, part_type.name)
         head, removals = _read_head_and_removals(self.client, part_type.name, stored)
-        version = head.version if head else 0
+        version, channel = head.version if head else 0, _read_channel(self.client, part_type.name)
+        if channel.stable is not None and channel.stable.version > version:
+            channel = earlier_channel
+        stable = channel.stable
+        is_separate = head is not None and stable is not None and stable.blob_digest != head.digest
         records = self.client.submit_call(
             lambda client: copy_records(client, self.directory, part_type, version, self.verify)
         ).result()
@@ -308,6 +332,8 @@ class BackupPass:
             part_type=part_type,
             version=version,
             records=tuple(records),
+            channel=replace(channel, candidate=None, block=None),
+            copied_stable_digest=stable.blob_digest if stable and is_separate else None,
             digest=head.digest if head else None,
             removals=tuple(removals),
         )
@@ -317,13 +343,18 @@ class BackupPass:
         if self.follower_id and stored is not None:
             periods = {item.version // _COMPACTION_VERSION_COUNT for item in (stored, entry)}
             base_digest = stored.digest if len(periods) == 1 else None
-        if head is not None and head.digest != base_digest:
-            blobs = open_backup_blobs(self.directory, part_type.name, part_type.part_type_id)
-            copied = _copy_version(self.client, blobs, head, self.verify, base_digest)
-            if base_digest is None:
-                cleanups.append(partial(_compact_backup, self.client, copied))
-            else:
-                cleanups.append(partial(_delete_superseded_blobs, copied, base_digest))
+        if head is None or (
+            stored and base_digest and stored.list_served_digests() == entry.list_served_digests()
+        ):
+            return entry
+        blobs = open_backup_blobs(self.directory, part_type.name, part_type.part_type_id)
+        copied = _copy_version(self.client, blobs, head, self.verify, base_digest)
+        if digest := entry.copied_stable_digest:
+            _copy_stable(self.client, part_type.name, blobs, digest, self.verify)
+        if stored is None or base_digest is None:
+            cleanups.append(partial(_compact_backup, self.client, copied, entry))
+        else:
+            cleanups.append(partial(_delete_superseded_blobs, blobs, stored, entry))
         return entry
 
     def _write_index(
@@ -348,7 +379,8 @@ class BackupPass:
         deleted = [previous.pop(key) for key in list(previous) if key in deleted_ids]
         unchanged_ids, heads = set(), client.list_head_digests() if self.follower_id else {}
         for key, entry in previous.items():
-            is_same = self.follower_id and heads.get(entry.part_type.name) == entry.digest
+            digests = format_head_digests(entry.digest, entry.copied_stable_digest)
+            is_same = self.follower_id and heads.get(entry.part_type.name) == digests
             if is_same and not entry.removals and not (entry.records and self.compares_all):
                 unchanged_ids.add(key)
             else:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 import sys
 import time
@@ -24,7 +25,7 @@ from refbank.banks.backup import (
     read_backup_index,
     undelete_entries,
 )
-from refbank.banks.store import PartTypeStore, read_manifest
+from refbank.banks.store import PartTypeStore, list_stored_shard_blobs, read_manifest
 from refbank.banks.verify import verify_shards
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.cli.backup import BackupArgument, print_index, wait_for_lock
@@ -59,6 +60,7 @@ from refbank.system.cores import count_available_cores
 _CONCURRENT_UPLOAD_COUNT = 4
 _PUBLICATION_TIMEOUT_SECONDS = 3600.0
 _POLL_INTERVAL_SECONDS = 0.5
+_REPEAT_REASON = "repeats a decision that the backup has"
 
 
 async def _upload_packs(restore: RestoreClient, name: str, blobs: BlobStore) -> None:
@@ -86,6 +88,9 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
     if entry.digest and not await asyncio.to_thread(_has_valid_shards, blobs, entry.digest):
         print(f"note: the cluster recomputes the shards of part_type={name!r}", file=sys.stderr)
         recomputable = []
+    for digest in filter(None, [entry.copied_stable_digest]):
+        if await asyncio.to_thread(_has_valid_shards, blobs, digest):
+            recomputable = list({*recomputable, *list_stored_shard_blobs(blobs, digest)})
     await _upload_packs(restore, name, blobs)
     missing = await restore.find_missing_blobs(name, permanent + recomputable)
     with create_progress() as progress:
@@ -175,7 +180,11 @@ async def _restore_entries(
             await _restore_part_type_records(restore, directory, entry, entry.records)
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
-                await restore.restore_head(part_type.name, entry.digest)
+                await restore.restore_head(part_type.name, entry.digest, entry.channel)
+            elif entry.channel.policy == "manual":
+                await asyncio.to_thread(
+                    client.set_promotion_policy, part_type.name, "manual", reason=_REPEAT_REASON
+                )
 
 
 def _add_removals(client: Client, entries: Sequence[BackupEntry]) -> None:
@@ -187,6 +196,21 @@ def _add_removals(client: Client, entries: Sequence[BackupEntry]) -> None:
     for name, contribution_ids in changed_ids.items():
         if contribution_ids:
             client.wait_until_retracted(name, contribution_ids, _PUBLICATION_TIMEOUT_SECONDS)
+
+
+def _repeat_channel_decisions(client: Client, entry: BackupEntry) -> None:
+    """A promotion of a version that the cluster has lost cannot be repeated."""
+    name, stored = entry.part_type.name, entry.channel
+    current = client.get_channel(name, raises_floor=False)
+    if stored.policy_revision > current.policy_revision:
+        current = client.set_promotion_policy(name, stored.policy, reason=_REPEAT_REASON)
+    if stored.stable is not None and stored.stable.version > current.version:
+        manifest = find_manifest(client, name, stored.stable.version)
+        if manifest is not None and manifest.digest == stored.stable.digest:
+            with contextlib.suppress(ConflictError):  # It has moved beyond that version.
+                client.promote_version(
+                    name, manifest.version, reason=_REPEAT_REASON, override_gate=True
+                )
 
 
 def _restore_decisions(client: Client, directory: Path, config: Path, index: BackupIndex) -> None:
@@ -213,6 +237,9 @@ def _restore_decisions(client: Client, directory: Path, config: Path, index: Bac
             elif removals or entry.records:
                 command = f"refbank part-type create {entry.part_type.name} --part-type-id {key}"
                 remaining_steps.append(f"run `{command}` with its parameters, and repeat this")
+    for entry in entries:
+        if entry.channel.policy_revision or entry.channel.stable:
+            _repeat_channel_decisions(client, entry)
     _add_removals(client, entries)
     run_coroutine(_restore_cluster_records(read_config_file(config, ClientConfig), index))
     run_coroutine(_repeat_records(read_config_file(config, ClientConfig), directory, entries))

@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
@@ -103,9 +104,9 @@ class RestoreClient:
         path = format_path(part_type, "restore", "packs", validate_digest(digest))
         await self._request("PUT", path, str, _TRANSFER_TIMEOUT_SECONDS)
 
-    async def restore_head(self, part_type: str, digest: str) -> None:
+    async def restore_head(self, part_type: str, digest: str, channel: ChannelState) -> None:
         path = format_path(part_type, "restore", "head", validate_digest(digest))
-        await self._request("PUT", path, int, _COMMIT_TIMEOUT_SECONDS)
+        await self._request("PUT", path, int, _COMMIT_TIMEOUT_SECONDS, message=channel)
 
 
 @contextlib.asynccontextmanager

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import msgspec
 
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.messages import Credential, PartType, Text, Tombstone
 from refbank.protocol.records import LedgerRecord
 
@@ -45,6 +46,7 @@ class SubjectState(msgspec.Struct, frozen=True, kw_only=True):
     part_type: PartType | None
     tombstones: tuple[Tombstone, ...]
     credential: Credential | None
+    channel: ChannelState = ChannelState()  # of `part_type`
     records: tuple[LedgerRecord, ...] = ()  # the cluster's own
 
 
@@ -63,3 +65,9 @@ class FollowerHeartbeat(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
 
 class BackupStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_backed_up: bool | None  # None if the cluster has never had a backup
+
+
+def format_head_digests(head_digest: str | None, stable_digest: str | None) -> str | None:
+    """Return what changes whenever a backup has blobs to copy. `stable_digest` is a blob's."""
+    is_separate = stable_digest not in (None, head_digest)
+    return f"{head_digest} {stable_digest}" if is_separate else head_digest

@@ -42,7 +42,7 @@ class BackupCalls(BaseCalls):
         await self._request("POST", path, BackupConfirmation, timeout_seconds, message=confirmation)
 
     async def list_head_digests(self, *, timeout_seconds: float = TIMEOUT) -> dict[str, str]:
-        """Return the digest of each part type's newest version by its name, from a quorum."""
+        """Return by part type the result of `format_head_digests`, from a quorum."""
         return await self._request("GET", "/v1/backup/heads", dict[str, str], timeout_seconds)
 
     async def get_subject_state(

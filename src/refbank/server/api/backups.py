@@ -15,6 +15,7 @@ from refbank.protocol.backups import (
     BackupStatus,
     FollowerHeartbeat,
     SubjectState,
+    format_head_digests,
 )
 from refbank.protocol.call_options import Extension
 from refbank.protocol.limits import validate_name
@@ -29,7 +30,7 @@ from refbank.server.cluster.audit_records import (
 )
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
-    Head,
+    decode_channel_state,
     decode_part_type,
     decode_tombstones,
 )
@@ -109,17 +110,21 @@ class BackupApi:
         return create_json_response(message)
 
     async def list_head_digests(self, _: web.Request) -> web.Response:
-        records = (await self._coordinator.transact(reads=[keys.HEADS])).records
+        await self._coordinator.refresh_catalog()
+        catalog = self._node.catalog
         return create_json_response(
             {
-                key.removeprefix(keys.HEADS): msgspec.json.decode(record.value, type=Head).digest
-                for key, record in records.items()
+                name: format_head_digests(
+                    head.digest, catalog.get_channel_pointer(name, "stable").blob_digest
+                )
+                for name, head in catalog.heads.items()
             }
         )
 
     async def get_subject_state(self, request: web.Request) -> web.Response:
         subject = validate_name(request.match_info["subject"], "subject")
         reads = [key + subject for key in (keys.PART_TYPES, keys.TOMBSTONES, keys.CREDENTIALS)]
+        reads.append(keys.CHANNELS + subject)
         reads.append(format_subject_prefix(format_subject("part-type", subject)))
         reads.append(format_subject_prefix(format_subject("credential", subject)))
         records = (await self._coordinator.transact(reads=reads)).records
@@ -128,6 +133,7 @@ class BackupApi:
                 part_type=decode_part_type(records, subject),
                 tombstones=tuple(decode_tombstones(records, subject)),
                 credential=next(iter(decode_credentials(records)), None),
+                channel=decode_channel_state(records, subject),
                 records=tuple(decode_audit_records(records)),
             )
         )

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import web
 
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
 from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
 from refbank.protocol.messages import Credential
@@ -23,7 +24,13 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import administration, keys
-from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_identity
+from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL_0_6,
+    Head,
+    decode_first_version,
+    decode_head,
+    decode_identity,
+)
 from refbank.server.node import Node
 
 _REPLICATION_BATCH_SIZE = 2000
@@ -164,6 +171,22 @@ class RestoreApi:
             await archive.replicate_blobs(digests[:_REPLICATION_BATCH_SIZE], 0, wait_for_all=False)
             del digests[:_REPLICATION_BATCH_SIZE]
 
+    async def _encode_channel(
+        self, request: web.Request, archive: Archive, head: Head
+    ) -> dict[str, bytes]:
+        """`stable` is fixed at first, since the head's versions list the registered defects."""
+        state = await read_message(request, ChannelState) if request.body_exists else ChannelState()
+        if state.stable is None and not await self._node.feature_level.has_level(FEATURE_LEVEL_0_6):
+            return {}
+        await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "restore a channel")
+        if (stable := state.stable or head.pointer) != head.pointer:
+            validate_digest(stable.blob_digest)
+            version = (await archive.read_manifest(validate_digest(stable.digest))).version
+            if not version == stable.version <= head.version:
+                raise InvalidInputError(f"stable={stable} is no ancestor of version={head.version}")
+        state = msgspec.structs.replace(state, stable=stable, candidate=None, block=None)
+        return {keys.CHANNELS + archive.name: msgspec.json.encode(state)}
+
     async def restore_head(self, request: web.Request) -> web.Response:
         """Make an uploaded manifest the head, and have its bank published under a new number."""
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
@@ -190,13 +213,16 @@ class RestoreApi:
                 coverage_radius=manifest.coverage_radius,
                 published_at=manifest.created_at,
             )
+            channel_puts = await self._encode_channel(request, archive, head)
             await archive.coordinator.write_catalog(
                 {head_key: 0, pending_key: 0},
-                {head_key: msgspec.json.encode(head), pending_key: b"1"},
+                {head_key: msgspec.json.encode(head), pending_key: b"1", **channel_puts},
                 [keys.HOLDS + name],
             )
         # This also succeeds for a repeated call, after the bank has been published again.
         await archive.read_head()
         if archive.store.history.get_manifest_digest(manifest.version) != manifest.digest:
             raise ConflictError(f"part_type={name!r} already has other contributions")
+        if name in self._node.catalog.channels:
+            await self._node.channels.rerun_gate(name)
         return create_json_response(manifest.version)

@@ -249,6 +249,11 @@ class Catalog:
         return self._epoch_lineage[-1] if self._epoch_lineage else None
 
     @property
+    def has_fixed_stable(self) -> bool:
+        """Whether some part type's `stable` does not move with the head."""
+        return any(state.stable is not None for state in self.channels.values())
+
+    @property
     def has_had_disaster(self) -> bool:
         """Whether a restore or a recovery has built this catalog, which may have lost records."""
         return self.position[0] > 0 or bool(self.identity and self.identity.ancestors)

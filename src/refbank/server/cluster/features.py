@@ -2,9 +2,16 @@
 
 from __future__ import annotations
 
-from refbank.errors import ConflictError
+import logging
+from collections.abc import Mapping
+
+from refbank.errors import ConflictError, UnavailableError
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
+
+FEATURE_LEVEL_HEADER = "Refbank-Feature-Level"  # in each request of a node, from release 0.6.0
+
+logger = logging.getLogger(__name__)
 
 
 class FeatureLevel:
@@ -12,6 +19,7 @@ class FeatureLevel:
 
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
+        self._refused_ids: set[str] = set()
         self._levels: dict[str, int] = {}  # the last one seen, by node ID
 
     def _list_member_levels(self) -> dict[str, int]:
@@ -27,6 +35,17 @@ class FeatureLevel:
     def _list_outdated_ids(self, level: int) -> list[str]:
         levels = self._list_member_levels()
         return [node_id for node_id, member_level in levels.items() if member_level < level]
+
+    def check_peer(self, node_id: str, headers: Mapping[str, str]) -> None:
+        """Give a node of release 0.5.0 no state once it could answer for `stable` with the head."""
+        if FEATURE_LEVEL_HEADER not in headers and self._catalog.has_fixed_stable:
+            message = (
+                f"node {node_id} runs release 0.5.0, but the cluster uses channels; upgrade it"
+            )
+            if node_id not in self._refused_ids:
+                self._refused_ids.add(node_id)
+                logger.warning("%s", message)
+            raise UnavailableError(message)
 
     def compute_common_level(self) -> int:
         return min(self._list_member_levels().values(), default=0)

@@ -27,6 +27,8 @@ from refbank.system.files import (
 
 LABEL_FILE_NAME = "cluster"
 LABEL_FORMAT_VERSION = 1
+# The same fields. Release 0.5.0, which would answer for `stable` with the head, refuses the disk.
+CHANNELS_LABEL_FORMAT_VERSION = 2
 FOREIGN_DISK_ADVICE = "nothing in it was changed; move it away and start with an empty directory"
 # Not imported from their owners, which import this module.
 _PROGRESS_FILE_NAME, _ETCD_DIRECTORY_NAME = "progress", "etcd"
@@ -45,7 +47,9 @@ def read_label(directory: Path) -> Label | None:
     path = directory / LABEL_FILE_NAME
     if (content := read_checked_file(path)) is None:
         return None
-    return decode_record(content, Label, LABEL_FORMAT_VERSION, str(path))
+    return decode_record(
+        content, Label, (LABEL_FORMAT_VERSION, CHANNELS_LABEL_FORMAT_VERSION), str(path)
+    )
 
 
 def write_label(directory: Path, label: Label) -> None:

@@ -15,6 +15,8 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
 from refbank.server.identity.join_decision import IdentityReport, decide_join
 from refbank.server.identity.label import (
+    CHANNELS_LABEL_FORMAT_VERSION,
+    LABEL_FORMAT_VERSION,
     Label,
     is_cache_only,
     load_identity,
@@ -95,6 +97,9 @@ class IdentityMonitor:
         """Keep the disk's label current, and label the store of an upgraded cluster."""
         has_quorum = self._peers.has_quorum()
         label = Label(
+            format_version=CHANNELS_LABEL_FORMAT_VERSION
+            if self._catalog.has_fixed_stable
+            else LABEL_FORMAT_VERSION,
             deployment_id=self._config.deployment_id,
             identity=self.get_identity(),
             is_provisional=self._is_provisional and not has_quorum,

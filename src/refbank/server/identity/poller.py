@@ -15,7 +15,8 @@ from refbank.protocol.identity import (
 from refbank.protocol.messages import Member
 from refbank.protocol.node_tokens import Audience
 from refbank.protocol.transport import ClusterGuard, ForeignNodeError, Transport
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
+from refbank.server.cluster.features import FEATURE_LEVEL_HEADER
 from refbank.server.config import NodeConfig
 from refbank.server.identity.join_decision import IdentityReport
 from refbank.server.identity.label import load_identity
@@ -45,7 +46,10 @@ def create_transport(
 
     def create_headers(url: str) -> Mapping[str, str]:
         node_id = catalog.node_ids_by_url.get(url) or initial_ids.get(url, "")
-        return keyring.create_headers(Audience(node_id, url))
+        return {
+            **keyring.create_headers(Audience(node_id, url)),
+            FEATURE_LEVEL_HEADER: str(FEATURE_LEVEL),
+        }
 
     return Transport(create_headers, config.ca_certificate, guard, is_node=True)
 

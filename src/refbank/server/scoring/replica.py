@@ -12,6 +12,7 @@ from refbank.banks.export import rebuild_index
 from refbank.banks.store import read_manifest
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.channels import VersionPointer
+from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest, decode_manifest, list_replica_blobs
 from refbank.protocol.messages import Member
 from refbank.protocol.scores import ScoreQuery
@@ -54,6 +55,8 @@ class BankReplica(Subscriber):
         # While `stable` is not the head, this names it for a restart in an outage.
         self._stable_path = archive.store.directory / "served-stable-version"
         self._saved_stable_digest: str | None = None
+        self._epoch = self._get_epoch()
+        self._earlier_digests: set[str] = set()  # of the versions that an earlier epoch loaded
         self._pin_attempted_at = -float("inf")
         self.planned_residency: Residency = "rows"
         self.record_change: Callable[[], object] = lambda: None  # of what it serves
@@ -64,7 +67,14 @@ class BankReplica(Subscriber):
 
     @property
     def has_other_versions(self) -> bool:
-        return len(self._versions) > (self.current is not None)
+        served = self.current, self.stable
+        return any(all(item is not other for other in served) for item in self._versions.values())
+
+    def _get_epoch(self) -> tuple[str | None, int]:
+        return get_cluster_id(self._catalog.identity), self._catalog.position[0]
+
+    def _get_catalog_stable_version(self) -> int:
+        return self._catalog.get_channel_pointer(self.archive.name, "stable").version
 
     def _select_initial_residency(self, shards: Sequence[OpenShard]) -> Residency:
         """Without room beside the old bases, the new ones get their rows once those are gone."""
@@ -113,9 +123,12 @@ class BankReplica(Subscriber):
         digest, version = query.digest, query.version or query.min_version or 0
         served = self.stable if query.channel == "stable" else self.current
         if digest and self.current and served and version > served.manifest.version:
+            head_version = self.current.manifest.version
 
             async def load_named_version() -> None:
-                await self.load_version(digest, shards)
+                # A station above its channel may name a version that the cluster has lost.
+                if version > head_version or (await self.find_manifest(version)).digest == digest:
+                    await self.load_version(digest, shards)
 
             if set(shards) <= self.current.shards.keys():
                 self._loads.start_task("loading a named version", load_named_version)
@@ -142,13 +155,29 @@ class BankReplica(Subscriber):
     def adopt_head(self, head: Head, shards: Collection[int]) -> None:
         """Serve the catalog's `head` and `stable` at once if they are staged."""
         stable = self._catalog.get_separate_stable(self.archive.name) or head.pointer
+        self._drop_lost_versions()
         for pointer, set_version in (head.pointer, self._set_current), (stable, self._set_stable):
             loaded = self._versions.get(pointer.blob_digest)
             if loaded is not None and set(shards) <= loaded.shards.keys():
                 set_version(loaded)
 
+    def _drop_lost_versions(self) -> None:
+        """A restore or a recovery may have lost a loaded version, or its promotion."""
+        if (epoch := self._get_epoch()) != self._epoch:
+            self._epoch, self._earlier_digests = epoch, set(self._versions)
+        if self.stable and self.stable.manifest.version > self._get_catalog_stable_version():
+            self.stable = None
+            self._announce_change()
+        for digest in list(self._earlier_digests):
+            loaded = self._versions.get(digest)
+            if loaded is None or (loaded is not self.current and loaded is not self.stable):
+                self._versions.pop(digest, None)
+                self._earlier_digests.remove(digest)
+
     def _set_stable(self, loaded: LoadedVersion) -> None:
         """An equal version has another layout."""
+        if loaded.manifest.version > self._get_catalog_stable_version():
+            return
         loaded.is_committed, previous = True, self.stable
         if previous is None or (
             loaded is not previous and loaded.manifest.version >= previous.manifest.version

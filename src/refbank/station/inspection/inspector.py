@@ -27,7 +27,7 @@ from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.freshness import check_freshness
 from refbank.station.inspection.known_defects import KnownDefects
-from refbank.station.inspection.opening_check import OpeningCheck
+from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
 from refbank.station.inspection.removal_guard import check_removed_rows
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
@@ -271,6 +271,10 @@ class Inspector:
 
     def get_floor(self) -> tuple[int, str]:
         return max(filter(None, [(0, ""), self.floor.value, self.floor.stored_value]))
+
+    def has_version(self, version: int, digest: str) -> bool:
+        bank = dataclasses.replace(self.bank, timeout_seconds=OPEN_TIMEOUT_SECONDS)
+        return bank.has_version(version, digest)
 
     def announce_version(self, version: int) -> None:
         self.calibrator.request_version(version)

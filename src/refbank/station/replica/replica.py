@@ -81,6 +81,9 @@ class VersionListener(Protocol):
     def get_floor(self) -> tuple[int, str]:
         """Return the station's version and digest, or version 0."""
 
+    def has_version(self, version: int, digest: str) -> bool:
+        """Ask the cluster whether its chain has that version."""
+
     def announce_version(self, version: int) -> None:
         """The replica has switched to `version` or cannot leave it; with 0 it has none."""
 
@@ -390,17 +393,23 @@ class StationReplica:
             await self._check_cluster()
         if get_cluster_id(notice.cluster) != get_cluster_id(self._binding.identity):
             raise ForeignClusterError("the cluster changed while its head was read")
-        return self._apply_floor(notice)
+        return await self._apply_floor(notice)
 
-    def _apply_floor(self, notice: HeadNotice) -> HeadNotice:
+    async def _apply_floor(self, notice: HeadNotice) -> HeadNotice:
         """A station above its channel keeps its version, which the notice then confirms."""
         head_version = read_statement(notice.signed).version if notice.signed else 0
-        if notice.version < head_version:
-            version, digest = self._listener.result().get_floor()
-            if notice.version < version <= head_version:
-                return dataclasses.replace(
-                    notice, version=version, digest=digest, layout_digest=None
-                )
+        if notice.version == head_version:
+            return notice
+        listener, served = self._listener.result(), self._subscriber.served
+        version, digest = listener.get_floor()
+        if not notice.version < version <= head_version:
+            return notice
+        is_own = self._record.belongs_to(get_cluster_id(notice.cluster))
+        # The disk may still have the blobs of a version that a restore has lost.
+        if (is_own and served and served.digest == digest) or await asyncio.to_thread(
+            listener.has_version, version, digest
+        ):
+            return dataclasses.replace(notice, version=version, digest=digest, layout_digest=None)
         return notice
 
     async def _check_cluster(self) -> None:

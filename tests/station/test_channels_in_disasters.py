@@ -1,0 +1,178 @@
+"""A line stays on its validated version through outages, restores and recoveries."""
+
+import numpy as np
+import pytest
+
+from refbank.deployment.topology import NodeSpec
+from refbank.protocol.messages import PartTypeSettings
+from refbank.storage.blobs import BlobStore
+from refbank.testing import LocalCluster
+from refbank.testing.directories import find_part_type_directory
+from refbank.testing.waiting import wait_until
+
+from .test_channels import open_calibrated_station, start_manual_line, wait_for_verdict
+from .test_restores import clusters as clusters
+from .test_restores import import_vectors, recover_snapshot, take_snapshot
+
+BOTH_PATHS = pytest.mark.parametrize("scoring", ["local", "cluster"])
+
+
+def wait_for_pass(station, part, version):
+    wait_until(lambda: wait_for_verdict(station, part, version).outcome == "pass", 120)
+
+
+def publish_other_bases(line):
+    """Publish versions until the head shares no base with the current one, and that is old."""
+    for offset in range(2, 7):
+        line.publish_vectors(line.sample_patches(400, offset=offset))
+
+
+def list_problem_kinds(line):
+    return [p.kind for p in line.client.get_status().problems if p.subject == line.part_type]
+
+
+def calibrate_station(line, station):
+    station.wait_until_ready(120)
+    station.calibrate_threshold(line.sample_parts(19), 0.05)
+
+
+@BOTH_PATHS
+def test_a_restore_keeps_stable_with_its_shards_and_a_lost_removal(
+    clientless_line, clusters, scoring
+):
+    line, name = clientless_line, clientless_line.part_type
+    defect = line.export_bank()[:20]
+    defect[0, :2] += 0.5 + (defect[0, :2] < 0.7)
+    receipt = import_vectors(line, defect[:1])
+    good = line.export_bank()[np.linalg.norm(line.export_bank()[:, :2] - 0.5, axis=1) < 0.4][:20]
+    stable = line.client.set_promotion_policy(name, "manual")
+    publish_other_bases(line)
+    clusters.run_command("backup", "backup")
+    with clusters.open_station(scoring=scoring) as station:
+        calibrate_station(line, station)
+        assert station.inspect_part(defect).outcome == "pass"
+        line.retract_contribution(receipt)
+        wait_until(lambda: list(line.directory.glob("s1/signed-removals-1/state")))
+        wait_until(lambda: station.inspect_part(defect).outcome != "pass")
+
+    clusters.restore_backup("backup")
+    channel = line.client.get_channel(name)
+    assert (channel.policy, channel.digest) == ("manual", stable.digest)
+    assert channel.head_version > 10**9
+    with clusters.open_station(scoring=scoring) as station:
+        wait_for_pass(station, good, stable.version)
+        assert station.inspect_part(defect).outcome == "not_inspected"
+    assert '"layout_digest"' not in line.client.get_signed_head(name).statement
+    assert "promotion_lost" not in list_problem_kinds(line)
+
+
+@BOTH_PATHS
+@pytest.mark.parametrize("is_version_lost", [False, True])
+def test_the_status_asks_for_a_promotion_that_a_restore_has_lost(
+    clientless_line, clusters, scoring, is_version_lost
+):
+    line, name = clientless_line, clientless_line.part_type
+    stable = line.client.set_promotion_policy(name, "manual").version
+    promoted = line.publish_vectors(line.sample_patches(10))
+    clusters.run_command("backup", "backup")
+    if is_version_lost:
+        promoted = line.publish_vectors(line.sample_patches(10))
+    line.client.promote_version(name, promoted, reason="validated")
+    part = line.export_bank()[:20]
+    with clusters.open_station(scoring=scoring) as station:
+        calibrate_station(line, station)
+        wait_for_pass(station, part, promoted)
+
+    clusters.restore_backup("backup")
+    with clusters.open_station(scoring=scoring) as station:
+        wait_until(lambda: "promotion_lost" in list_problem_kinds(line), 120)
+        assert line.client.get_channel(name).version == stable
+        if is_version_lost:
+            verdict = station.inspect_part(part, timeout_seconds=2)
+            assert verdict.outcome == "not_inspected", (verdict.version, promoted, stable)
+        else:
+            wait_for_pass(station, part, promoted)
+        head = line.get_head().version
+        line.client.promote_version(name, head, reason="the status asks for it")
+        wait_for_pass(station, part, head)
+        wait_until(lambda: "promotion_lost" not in list_problem_kinds(line), 120)
+
+
+def test_a_follower_has_a_policy_and_a_promotion_once_they_are_reported(clientless_line, clusters):
+    line, name = clientless_line, clientless_line.part_type
+    with clusters.follow_backup("backup"):
+        assert line.client.set_promotion_policy(name, "manual").is_backed_up is not None
+    clusters.restore_backup("backup")
+    assert line.client.get_channel(name).policy == "manual"
+
+    version = line.publish_vectors(line.sample_patches(10))
+    line.publish_vectors(line.sample_patches(10))
+    with clusters.follow_backup("second"):
+        line.client.promote_version(name, version, reason="validated")
+    clusters.restore_backup("second")
+    channel = line.client.get_channel(name)
+    assert (channel.version, channel.reason) == (version, "validated")
+
+
+@BOTH_PATHS
+def test_a_recovery_that_loses_the_head_leaves_the_line_on_stable(
+    clientless_line, tmp_path, scoring
+):
+    line, line.scoring = clientless_line, scoring
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        stable, part = start_manual_line(line), line.export_bank()[:20]
+        take_snapshot(cluster, tmp_path / "snapshot")
+        line.retract_contribution(import_vectors(line, line.sample_patches(1, offset=3)))
+        with open_calibrated_station(line, client=cluster.create_client()) as station:
+            station.sync_contributions()  # It stores the head that is about to be lost.
+            recover_snapshot(cluster, tmp_path / "snapshot")
+            line.client = cluster.create_client()
+            wait_until(lambda: line.get_head().version > 10**9)
+            wait_until(station._components._heads._given_up_path.exists)
+            wait_for_pass(station, part, stable)
+        assert line.client.get_channel(line.part_type).version == stable
+
+
+def test_a_plant_serves_stable_after_a_restart_without_the_center(clientless_line, tmp_path):
+    line, nodes = clientless_line, [NodeSpec(), NodeSpec(storage=False, site="plant")]
+    with LocalCluster(tmp_path / "cluster", nodes=nodes) as cluster:
+        line.client = cluster.create_client()
+        stable, part = start_manual_line(line), line.export_bank()[:20]
+        line.client.configure_part_type(line.part_type, PartTypeSettings(sites=("plant",)))
+        publish_other_bases(line)
+        head = line.get_head().version
+        for scoring in "local", "cluster":
+            client = cluster.create_client(site="plant")
+            with open_calibrated_station(line, station_id=scoring, client=client, scoring=scoring):
+                pass
+        directory = find_part_type_directory(cluster.get_data_directory(1), line.part_type)
+        wait_until((directory / "served-stable-version").exists)
+        wait_until(lambda: client.score_patches(line.part_type, part).version == head)
+
+        cluster.kill_node(0)
+        cluster.stop_node(1)
+        cluster.start_node(1)
+        for scoring in "local", "cluster":
+            client = cluster.create_client(site="plant")
+            with line.open_station(scoring, client=client, scoring=scoring) as station:
+                wait_for_pass(station, part, stable)
+
+
+def test_the_shards_of_stable_are_rebuilt_if_no_node_has_them(clientless_line, tmp_path):
+    line, line.scoring = clientless_line, "local"
+    with LocalCluster(tmp_path / "cluster", 1) as cluster:
+        line.client = cluster.create_client()
+        stable, part = start_manual_line(line), line.export_bank()[:20]
+        manifest = line.get_head()
+        publish_other_bases(line)
+        cluster.stop_node(0)
+        directory = find_part_type_directory(cluster.get_data_directory(0), line.part_type)
+        for digest in manifest.router, manifest.shards[0].base:
+            BlobStore(directory / "blobs").delete(digest)
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        with open_calibrated_station(line) as station:
+            wait_for_pass(station, part, stable)
+        result = line.client.score_patches(line.part_type, part, channel="stable")
+        assert (result.version, result.digest) == (stable, manifest.digest)

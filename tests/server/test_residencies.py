@@ -12,6 +12,7 @@ from refbank.banks.shards import write_base
 from refbank.errors import UnavailableError
 from refbank.protocol.scores import ScoreQuery
 from refbank.search import ExactIndex, search_indexes
+from refbank.server.cluster.catalog import Catalog
 from refbank.server.scoring import residencies
 from refbank.server.scoring.replica import BankReplica
 from refbank.storage.blobs import BlobStore
@@ -30,6 +31,7 @@ async def load_replica(directory):
     archive = Mock(
         store=Mock(directory=directory, blobs=blobs), fetcher=Mock(fetch_blobs=fetch_blobs)
     )
+    archive.coordinator.catalog = Catalog(directory / "catalog", [])
     replica = BankReplica(archive, Mock(), 1)
     manifest = Mock(version=1, digest="1", shards=(layout,))
     replica.switch_version(await replica.load_layouts(manifest, {0: layout}))

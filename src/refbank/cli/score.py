@@ -30,6 +30,7 @@ from refbank.cli.options import (
 )
 from refbank.cli.output import create_progress, print_json, print_records, redirect_summary
 from refbank.errors import InvalidInputError
+from refbank.protocol.channels import validate_channel
 from refbank.protocol.scores import ScoreResult
 from refbank.system.files import check_suffix
 from refbank.vectors import quote_shape, reshape_to_rows
@@ -117,6 +118,9 @@ def score_file(
     ],
     array_name: ArrayOption = None,
     version: VersionOption = None,
+    channel: Annotated[
+        str, typer.Option(help="Without --version: latest, or stable as the stations use it.")
+    ] = "latest",
     top_count: Annotated[
         int | None, typer.Option(min=1, help="Compute only each part's largest distances.")
     ] = None,
@@ -184,6 +188,7 @@ def score_file(
                     part_type,
                     patches,
                     version=version,
+                    channel=validate_channel(channel),
                     top_count=top_count,
                     threshold=threshold if above_threshold_only else None,
                     extractor_id=extractor_id,

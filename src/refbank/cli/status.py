@@ -86,6 +86,9 @@ def print_status(
         {
             "Part type": lambda p: p.part_type.name + " (retired)" * p.part_type.is_retired,
             "Version": lambda p: p.version,
+            "Stable": lambda p: (
+                f"{p.stable_version or p.version}" + " (manual)" * (p.promotion_policy == "manual")
+            ),
             "Published": lambda p: format_time(p.published_at),
             "Rows": lambda p: p.row_count,
             "Radius": lambda p: p.coverage_radius,

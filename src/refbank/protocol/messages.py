@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
-from refbank.protocol.channels import ChannelName, VersionPointer, select_pointer
+from refbank.protocol.channels import ChannelName, PromotionPolicy, VersionPointer, select_pointer
 from refbank.protocol.limits import (
     MAX_CAPACITY,
     MAX_CREDENTIAL_PART_TYPE_COUNT,
@@ -225,6 +225,8 @@ class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     held_count: int | None = None  # uploads that await a review; None without a quorum
     oldest_held_at: float | None = None
     deferred_retraction_count: int = 0  # that the head has left to later versions
+    stable_version: int | None = None  # None from a node of release 0.5.0
+    promotion_policy: PromotionPolicy = "auto"
     stations: tuple[OpenStation, ...] = ()
 
 

@@ -60,6 +60,7 @@ def _compute_age_seconds(count: int | None, oldest_at: float | None) -> float | 
 # Each metric's description and the field of PartTypeStatus that holds its value.
 _PART_TYPE_FIELDS = {
     "refbank_bank_version": ("The head version; 0 before the first.", "version"),
+    "refbank_stable_version": ("The version of the stable channel.", "stable_version"),
     "refbank_bank_rows": ("Rows of the head version.", "row_count"),
     "refbank_bank_coverage_radius": ("Coverage radius of the head version.", "coverage_radius"),
     "refbank_bank_published_timestamp_seconds": ("Commit time of the head.", "published_at"),

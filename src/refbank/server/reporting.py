@@ -12,6 +12,7 @@ import msgspec
 import psutil
 
 from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.messages import (
     ClusterStatus,
     Member,
@@ -209,6 +210,8 @@ class Reporter:
                 PartTypeStatus(
                     part_type=part_type,
                     version=head.version if head else 0,
+                    stable_version=self._catalog.get_channel_pointer(name, "stable").version,
+                    promotion_policy=self._catalog.channels.get(name, ChannelState()).policy,
                     row_count=head.row_count if head else 0,
                     coverage_radius=head.coverage_radius if head else None,
                     published_at=head.published_at if head else None,

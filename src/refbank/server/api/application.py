@@ -106,6 +106,8 @@ def _check_cluster(node: Node, request: web.Request, credential: Credential) -> 
     """Refuse a request that is meant for another cluster, before it has any effect."""
     cluster_id = request.headers.get(CLUSTER_ID_HEADER)
     is_node = credential.role in ("node", "scorer")
+    if is_node and request.path != "/internal/state":  # That one is also a local health check.
+        node.feature_level.check_peer(credential.subject, request.headers)
     if cluster_id is None:
         if is_node and request.method != "GET":
             raise ForeignClusterError(f"a node's message needs the header {CLUSTER_ID_HEADER}")

@@ -286,6 +286,11 @@ class Catalog:
             return None
         return state.stable
 
+    def count_served_banks(self, name: str) -> int:
+        """A `stable` that only waits for the gate shares the head's memory."""
+        state = self.channels.get(name)
+        return 2 if state and (state.policy == "manual" or state.block) else 1
+
     def get_channel_pointer(self, name: str, channel: ChannelName) -> VersionPointer:
         head = self.heads[name].pointer if name in self.heads else NO_VERSION
         return select_pointer(head, self.get_separate_stable(name), channel)

@@ -128,6 +128,7 @@ function createPartTypeCard(item, history, status, now) {
   const hasProblem = (...kinds) => status.problems.some((p) => p.subject === name && kinds.includes(p.kind));
   const facts = {
     Version: isPublished ? `${item.version}, ${formatDuration(now - item.published_at)} ago` : "none yet",
+    Stable: `${(item.stable_version ?? item.version) || "none yet"} (${item.promotion_policy ?? "auto"})`,
     Rows: `${formatCount(item.row_count)} of ${formatCount(capacity)}`,
     "Coverage radius": item.coverage_radius?.toPrecision(4) ?? "none",
     Unpublished: createFlagged(

@@ -233,7 +233,8 @@ class ShardHost:
     def _estimate_bytes(self, name: str, shards: Collection[int]) -> int:
         if not shards or (head := self._catalog.heads.get(name)) is None:
             return 0
-        return Demand(self._catalog.part_types[name], head.row_count, 0).shard_bytes * len(shards)
+        part_type, count = self._catalog.part_types[name], self._catalog.count_served_banks(name)
+        return Demand(part_type, head.row_count, 0, bank_count=count).shard_bytes * len(shards)
 
     async def _open_cached_stores(self) -> dict[str, BlobStore]:
         names = await asyncio.to_thread(self._archives.list_cached_names)

@@ -48,6 +48,7 @@ class Demand:
     row_count: int
     core_count: float  # in use for scoring
     parts_per_second: float = 0.0
+    bank_count: int = 1  # 2 while `stable` may have other bases than the head
 
     def compute_utilization(self, host: Host) -> float:
         """Return how busy `host` would be as the only replica."""
@@ -62,6 +63,7 @@ class Demand:
     def shard_bytes(self) -> int:
         # Rounded up to a power of two, so that a growing bank seldom moves.
         row_count = min(self.part_type.capacity, 1 << max(self.row_count - 1, 0).bit_length())
+        row_count *= self.bank_count
         total_bytes = row_count * self.part_type.dimension * _RESIDENT_BYTES_PER_VALUE
         return total_bytes // self.part_type.shard_count + 1
 

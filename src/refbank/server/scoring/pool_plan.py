@@ -84,7 +84,13 @@ class PoolPlan:
         core_count, rate = (
             t.get(name, {}).get(pool, 0.0) for t in (catalog.demands, catalog.rates)
         )
-        return Demand(part_type, head.row_count if head else 0, core_count, rate)
+        return Demand(
+            part_type,
+            head.row_count if head else 0,
+            core_count,
+            rate,
+            catalog.count_served_banks(name),
+        )
 
     def _place_changed_banks(self, names: Sequence[str]) -> None:
         """Add those of `names` that the plan lacks, and remove those that have left the pool."""

@@ -151,6 +151,23 @@ def test_a_faulty_majority_of_contributions_leads_until_it_is_removed(page, clus
         client.delete_part_type("hood")
 
 
+def test_many_part_types_are_searched_and_only_the_shown_ones_are_read(page, tmp_path):
+    with LocalCluster(tmp_path, 1) as cluster:
+        client = cluster.create_client()
+        for index in range(60):
+            client.create_part_type(f"view-{index:02}", dimension=4, capacity=50)
+        receipt = client.submit_contribution("view-59", np.eye(4), station_id="s", sequence=1)
+        client.wait_until_published(receipt)
+        open_page(page, cluster)
+        expect(page.locator("#part-type-count")).to_contain_text("Showing 48 of 60")
+        expect(page.locator('article[data-key="view-59"] polyline')).to_have_count(1)
+        page.fill("#part-type-search", "view-58")
+        wait_for_refreshes(page)
+        expect(page.locator("article h3")).to_have_text(["view-58"])
+        expect(find_cells(page, "stations", "Station")).to_have_count(0)
+        expect(page.locator("#stations")).not_to_contain_text("loading")
+
+
 def test_refused_parts_are_a_problem(page, tmp_path):
     def refuse_parts():
         url = f"{cluster.endpoints[0]}/v1/part-types/door/scores?min_version=99"

@@ -28,8 +28,8 @@ _ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 20e-6, 0.35e-6, 3
 _CELLS_PER_EVICTION = 1.5
 _READ_SECONDS_PER_VALUE = 0.02e-6
 PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_entering_share`
-# Whatever its size, a version takes polls, transactions and writes of the whole catalog.
-_VERSION_SECONDS, _VERSION_SECONDS_PER_PART_TYPE = 1.0, 0.003
+# Whatever its new rows, a version takes transactions, replication and the loading of its bank.
+_MIN_VERSION_SECONDS, _MAX_VERSION_SECONDS, _VERSION_SECONDS_PER_ROW = 0.4, 1.0, 1e-5
 
 
 def estimate_unpruned_pair_seconds(dimension: int) -> float:
@@ -40,9 +40,10 @@ def _fill_pair_seconds(pair_seconds: Seconds, dimension: int) -> Seconds:
     return np.where(np.isnan(pair_seconds), estimate_unpruned_pair_seconds(dimension), pair_seconds)
 
 
-def estimate_version_seconds(part_type_count: int) -> float:
-    """Return the time for which a version occupies its node, apart from its rows."""
-    return _VERSION_SECONDS + _VERSION_SECONDS_PER_PART_TYPE * part_type_count
+def estimate_version_seconds(bank_row_count: int) -> float:
+    """Return the time for which a version occupies its node, apart from its new rows."""
+    seconds = _MIN_VERSION_SECONDS + _VERSION_SECONDS_PER_ROW * bank_row_count
+    return min(seconds, _MAX_VERSION_SECONDS)
 
 
 def estimate_merge_seconds(

@@ -99,7 +99,7 @@ class Backlog:
             removal_seconds,
             bool(work and work.has_interrupted_removals),
             vector_count=head.vector_count if head else 0,
-            version_seconds=estimate_version_seconds(len(self._catalog.part_types)),
+            version_seconds=estimate_version_seconds(head.row_count if head else 0),
         )
 
     def _estimate_backlogs(self) -> dict[str, tuple[float, float]]:

@@ -8,7 +8,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -312,13 +312,15 @@ class Archive:
 
     async def _list_retained_blobs(self) -> set[str]:
         history, pinned = self.store.history, self.part_type.settings.pinned_versions
-        digests: Iterable[str | None] = await asyncio.to_thread(
-            lambda: [
+
+        def read_manifests() -> list[Manifest]:
+            digests = [
                 *history.list_manifest_digests(RETAINED_VERSION_COUNT),
                 *map(history.get_manifest_digest, pinned),
             ]
-        )
-        manifests = [await self.read_manifest(digest) for digest in digests if digest]
+            return [self.store.read_manifest(digest) for digest in digests if digest]
+
+        manifests = await self.fetcher.read_locally(read_manifests)
         return {digest for manifest in manifests for digest in manifest.list_recomputable_blobs()}
 
     async def _list_held_blobs(self) -> list[str]:
@@ -334,18 +336,22 @@ class Archive:
             tail = await self._read_tail()
             async with self._catch_up_lock:
                 if discard_count == self._discard_count:
-                    await self._update_orphans(entries, tail)
-                    await asyncio.to_thread(self.copies.update_undecided, self.orphans, epoch)
+                    await self._update_orphans(entries, tail, epoch)
                     await self._delete_published_copies(entries)
                     break
-        await asyncio.to_thread(self.copies.write_entries, tail.list_entries())
-        await asyncio.to_thread(self.copies.mark_initialized, epoch)
+
+        def copy_tail() -> None:
+            self.copies.write_entries(tail.list_entries())
+            self.copies.mark_initialized(epoch)
+
+        await asyncio.to_thread(copy_tail)
         return tail
 
-    async def _update_orphans(self, entries: Sequence[Entry], tail: Tail) -> None:
-        orphans = await asyncio.to_thread(
-            exclude_published, exclude_pending(entries, tail), self.store.history, self.version
-        )
+    async def _update_orphans(self, entries: Sequence[Entry], tail: Tail, epoch: int) -> None:
+        orphans = exclude_pending(entries, tail)
+        if orphans:
+            history, version = self.store.history, self.version
+            orphans = await asyncio.to_thread(exclude_published, orphans, history, version)
         self.lost_records = select_records(orphans)
         orphans = [entry for entry in orphans if not isinstance(entry, LedgerRecord)]
         if orphans and orphans != self.orphans:
@@ -355,20 +361,31 @@ class Archive:
                 extra={"fields": {"contribution_ids": list(map(get_contribution_id, orphans))}},
             )
         self.orphans = orphans
-        await asyncio.to_thread(self.copies.write_orphan_ids, orphans, self.store.history, tail)
+
+        def record_orphans() -> None:
+            self.copies.write_orphan_ids(orphans, self.store.history, tail)
+            self.copies.update_undecided(orphans, epoch)
+
+        await asyncio.to_thread(record_orphans)
 
     async def _delete_published_copies(self, entries: Sequence[Entry]) -> None:
         """A recovery finds published entries through the catalog, and a returning node through its
         history index, so both are made durable first."""
+        if not entries:
+            return
         history, head = self.store.history, self._catalog.heads.get(self.name)
         unpublished = await asyncio.to_thread(
             exclude_published, entries, history, head.version if head else 0
         )
         if published := list(set(entries).difference(unpublished)):
             await self._catalog.save_catalog()
+
+            def delete_copies() -> None:
+                sync_file(history.path)
+                self.copies.delete_entries(published)
+
             with contextlib.suppress(OSError):  # A full disk has no log; the copies then stay.
-                await asyncio.to_thread(sync_file, history.path)
-                await asyncio.to_thread(self.copies.delete_entries, published)
+                await asyncio.to_thread(delete_copies)
 
     async def fetch_permanent_blobs(self, after_version: int = 0) -> None:
         """Fetch those of the later versions that this node lacks. Raises MissingBlobError."""
@@ -498,8 +515,12 @@ class Archive:
 
     async def _republish_lost_bank(self, head: Head) -> None:
         """Start a merge, which recomputes the bank, if no live node has a blob of `head`."""
-        digests = (await self.read_manifest(head.digest)).list_recomputable_blobs()
-        if not (missing := await asyncio.to_thread(self.store.blobs.find_missing, digests)):
+
+        def find_missing() -> list[str]:
+            digests = self.store.read_manifest(head.digest).list_recomputable_blobs()
+            return self.store.blobs.find_missing(digests)
+
+        if not (missing := await self.fetcher.read_locally(find_missing)):
             return
         group = self.list_group()
         admitted = self._peers.list_admitted(group)
@@ -520,13 +541,14 @@ class Archive:
         """A change of the head needs it too."""
         return self.is_full_repair_due or self._repaired_version < self.version
 
-    async def maintain_archive(self) -> None:
+    async def maintain_archive(self, may_collect: Callable[[], bool] = lambda: True) -> None:
+        """If `may_collect` refuses, the next version or the next full repair collects garbage."""
         head = self._catalog.heads.get(self.name)
         await self.catch_up(head)
         is_due = self.is_full_repair_due
         if self.needs_maintenance:
             # Collection comes first: it may free the space that the repair needs.
-            if is_due or self.collector.is_due:
+            if (is_due or self.collector.is_due) and may_collect():
                 await self.collect_garbage()
             try:
                 await self.repair_blobs(is_complete=is_due)

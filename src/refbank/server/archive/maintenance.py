@@ -5,6 +5,8 @@ from __future__ import annotations
 import asyncio
 import functools
 import itertools
+import math
+import time
 
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import Catalog
@@ -14,20 +16,37 @@ MAINTENANCE_SECONDS = 2.0
 _MAX_RUNNING_COUNT = 32
 # Of the archives without a change, as all are after a start. This leaves the node to its requests.
 _MAX_DUE_START_COUNT = 64
+# A collection costs as much for a small bank as for a large one, and frees little.
+_MAX_SMALL_BANK_BYTES = 2**24
+_SMALL_COLLECTIONS_PER_SECOND, _COLLECTION_BURST_SECONDS = 2.0, 60.0
 
 
 class ArchiveMaintenance:
     def __init__(self, catalog: Catalog, archives: Archives) -> None:
+        self._catalog, self._next_collection_at = catalog, -math.inf
         self._archives, self._changes = archives, catalog.watch_part_types()
         self._tasks, self._slots = SingleFlight(), asyncio.Semaphore(_MAX_RUNNING_COUNT)
         self._due_names: dict[str, None] = {}  # in the order of their turns
+
+    def _may_collect(self, name: str) -> bool:
+        part_type, head = self._catalog.part_types.get(name), self._catalog.heads.get(name)
+        if part_type and head and 4 * part_type.dimension * head.row_count > _MAX_SMALL_BANK_BYTES:
+            return True
+        if len(self._catalog.part_types) <= _MAX_DUE_START_COUNT:
+            return True
+        if (now := time.monotonic()) < self._next_collection_at:
+            return False
+        earliest_at = max(self._next_collection_at, now - _COLLECTION_BURST_SECONDS)
+        self._next_collection_at = earliest_at + 1 / _SMALL_COLLECTIONS_PER_SECOND
+        return True
 
     async def _maintain_archive(self, name: str) -> None:
         try:
             async with self._slots:
                 self._due_names.pop(name, None)
                 if self._archives.is_stored(name):
-                    await (await self._archives.open_archive(name)).maintain_archive()
+                    archive = await self._archives.open_archive(name)
+                    await archive.maintain_archive(functools.partial(self._may_collect, name))
         except Exception:
             self._due_names[name] = None
             await asyncio.sleep(MAINTENANCE_SECONDS)

@@ -1,12 +1,14 @@
 // Polls the public API, and keeps the page's sections current.
 
-import { createElement, createFlagged, createNote, formatDuration, updateChildren } from "./elements.js";
+import { createElement, createFlagged, createNote, formatCount, formatDuration, updateChildren } from "./elements.js";
 import * as sections from "./sections.js";
 
 const REFRESH_SECONDS = 10;
 const REQUEST_TIMEOUT_SECONDS = 15;
+const MAX_CARD_COUNT = 48; // Each card costs three requests for each of its versions.
 
 const searchInput = document.getElementById("station-search");
+const partTypeInput = document.getElementById("part-type-search");
 // By part type: its manifests, stations and novelty ranking, which change with its version.
 const histories = new Map();
 let snapshot = null; // the newest status, with its time on the node's clock and on the browser's
@@ -70,6 +72,45 @@ function createFailureNotice() {
   ];
 }
 
+// Among many, those with problems come first, and then the most recently published ones.
+function selectPartTypes({ part_types: items, problems }) {
+  if (items.length <= MAX_CARD_COUNT) return items;
+  const text = partTypeInput.value.trim().toLowerCase();
+  const subjects = new Set(problems.map((problem) => problem.subject.split("/")[0]));
+  const hasProblem = (item) => subjects.has(item.part_type.name);
+  return items
+    .filter((item) => item.part_type.name.toLowerCase().includes(text))
+    .sort((a, b) => hasProblem(b) - hasProblem(a) || (b.published_at ?? 0) - (a.published_at ?? 0))
+    .slice(0, MAX_CARD_COUNT)
+    .sort((a, b) => hasProblem(b) - hasProblem(a) || a.part_type.name.localeCompare(b.part_type.name, "en"));
+}
+
+function renderPartTypes(status, now) {
+  const [shown, total] = [selectPartTypes(status), status.part_types.length];
+  const isPartial = shown.length < total;
+  const createNotes = (text) => (isPartial ? [createNote(text)] : []);
+  partTypeInput.hidden = total <= MAX_CARD_COUNT;
+  const counts = `${formatCount(shown.length)} of ${formatCount(total)}`;
+  updateSection(
+    "part-type-count",
+    createNotes(`Showing ${counts}: those with problems or the newest versions. Search to see others.`),
+  );
+  const shownStatus = { ...status, part_types: shown };
+  const isUnmatched = isPartial && shown.length === 0;
+  updateSection("part-types", isUnmatched ? [] : sections.createPartTypeCards(shownStatus, histories, now));
+  // The other part types have an empty history, and not one that is loading.
+  const allHistories = new Map(status.part_types.map((item) => [item.part_type.name, {}]));
+  for (const { part_type: { name } } of shown) allHistories.set(name, histories.get(name));
+  updateSection("stations", [
+    ...createNotes("Stations that do not report are listed only for the part types above."),
+    ...sections.createStationList(status, allHistories, now, searchInput.value),
+  ]);
+  updateSection("contributions", [
+    ...createNotes("Only those of the part types above."),
+    ...sections.createContributionList(shownStatus, histories, now),
+  ]);
+}
+
 function renderPage() {
   updateSection("failure", createFailureNotice());
   if (snapshot === null) {
@@ -87,9 +128,7 @@ function renderPage() {
   const outdatedSummary = createFlagged(`Health unknown. Everything below is as of ${time}`, true);
   updateSection("summary", failure ? [outdatedSummary] : sections.createSummary(status));
   updateSection("problems", sections.createProblemList(status.problems));
-  updateSection("part-types", sections.createPartTypeCards(status, histories, now));
-  updateSection("stations", sections.createStationList(status, histories, now, searchInput.value));
-  updateSection("contributions", sections.createContributionList(status, histories, now));
+  renderPartTypes(status, now);
   updateSection("nodes", sections.createNodeTable(status));
 }
 
@@ -108,11 +147,16 @@ async function refreshHistories(partTypes) {
   renderPage();
 }
 
+function startHistoryRefresh() {
+  if (snapshot === null) return;
+  historyRefresh ??= refreshHistories(selectPartTypes(snapshot.status)).finally(() => (historyRefresh = null));
+}
+
 async function refreshPage() {
   try {
     const { body: status, now } = await fetchJson("/v1/status");
     [snapshot, failure] = [{ status, now, receivedAt: Date.now() }, null];
-    historyRefresh ??= refreshHistories(status.part_types).finally(() => (historyRefresh = null));
+    startHistoryRefresh();
   } catch (error) {
     failure = error;
   }
@@ -121,4 +165,8 @@ async function refreshPage() {
 }
 
 searchInput.addEventListener("input", renderPage);
+partTypeInput.addEventListener("input", () => {
+  startHistoryRefresh();
+  renderPage();
+});
 refreshPage();

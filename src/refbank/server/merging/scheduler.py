@@ -21,7 +21,12 @@ from refbank.server.cluster.peers import rank_members
 from refbank.server.cluster.witness_wait import WitnessWait
 from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
-from refbank.server.merging.decisions import LeaseView, compute_batch_end, should_take_lease
+from refbank.server.merging.decisions import (
+    LeaseView,
+    compute_batch_end,
+    detect_flood,
+    should_take_lease,
+)
 from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.leases import Lease, MergeOutdatedError
 from refbank.server.merging.publication import Publication
@@ -56,7 +61,7 @@ class MergeScheduler:
         self._merges = SingleFlight()
         self._publications: dict[str, Publication] = {}  # the running ones, by part type
         self._lease_tokens: dict[str, bytes] = {}  # the last one of each part type
-        self._idle_cores = IdleCores()
+        self._idle_cores, self._is_flooded = IdleCores(), False
         self._queue: deque[tuple[str, PendingWork]] = deque()  # not considered since the last poll
         self._loads: dict[str | None, float] = {}  # as of the last poll
         self._small_starts: dict[str, float] = {}  # the times of the running ones, by part type
@@ -108,17 +113,12 @@ class MergeScheduler:
         """An idle bank's lone entry, as from one approval, does not wait for further ones."""
         pending_bytes = 4 * part_type.dimension * work.tail.row_count
         head, is_read = self._catalog.heads.get(part_type.name), work.tail_revision == work.revision
-        is_idle = (
-            head is not None and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS
-        )
-        if (
-            is_idle
-            and is_read
-            and len(work.entries) == 1
-            and pending_bytes <= _MAX_SMALL_MERGE_BYTES
-        ):
+        is_lone = is_read and len(work.entries) == 1 and pending_bytes <= _MAX_SMALL_MERGE_BYTES
+        if is_lone and head and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS:
             return work.first_seen_at
-        return compute_batch_end(pending_bytes, work.first_seen_at, work.changed_at)
+        return compute_batch_end(
+            pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded
+        )
 
     def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:
         part_type = self._catalog.part_types.get(name)
@@ -198,8 +198,15 @@ class MergeScheduler:
 
         self._queue = deque(sorted(pending.items(), key=compute_turn))
         self._loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
+        now, part_types = time.monotonic(), self._catalog.part_types
+        self._is_flooded = detect_flood(
+            (4 * part_types[name].dimension * work.tail.row_count, now - work.first_seen_at)
+            for name, work in pending.items()
+            if name in part_types and len(work.tail.contributions) > 1
+        )
         self._start_queued_merges()
-        await asyncio.sleep(max(_MIN_POLL_SECONDS, len(pending) / _POLLED_PART_TYPES_PER_SECOND))
+        min_seconds = POLL_INTERVAL_SECONDS if self._is_flooded else _MIN_POLL_SECONDS
+        await asyncio.sleep(max(min_seconds, len(pending) / _POLLED_PART_TYPES_PER_SECOND))
         if any(work.lease is None for work in pending.values()):
             self._archives.appended.notify()  # The next poll follows at once.
 

@@ -592,7 +592,9 @@ OPERATIONS = {
         "List the packs of old blobs. Each can be downloaded like a blob.", list[PackSummary]
     ),
     "restore_pack": Operation("Make the blobs of an uploaded pack readable.", str),
-    "restore_head": Operation("Make an uploaded manifest the head; return its version.", int),
+    "restore_head": Operation(
+        "Make an uploaded manifest the head; return its version.", int, channels.ChannelState
+    ),
 }
 
 PARAMETER_DESCRIPTIONS = {

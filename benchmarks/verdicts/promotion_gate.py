@@ -81,11 +81,17 @@ class Bank:
 
 
 def compute_scores(parts, rows):
-    rows = rows.astype(np.float64)
-    norms, scores = np.square(rows).sum(axis=1), []
+    """A float32 scan finds each part's farthest patches, and a float64 scan their distances."""
+
+    def compute_squares(patches, rows, norms):
+        return (norms - 2 * patches @ rows.T).min(axis=1) + np.square(patches).sum(axis=1)
+
+    exact_rows, scores = rows.astype(np.float64), []
+    exact_norms = np.square(exact_rows).sum(axis=1)
     for part in parts:
-        squares = (norms - 2 * part.astype(np.float64) @ rows.T).min(axis=1)
-        scores.append(np.sqrt((squares + np.square(part, dtype=np.float64).sum(axis=1)).max()))
+        farthest = np.argsort(-compute_squares(part, rows, exact_norms.astype(np.float32)))[:8]
+        squares = compute_squares(part[farthest].astype(np.float64), exact_rows, exact_norms)
+        scores.append(np.sqrt(squares.max()))
     return np.array(scores)
 
 

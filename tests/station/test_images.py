@@ -17,6 +17,7 @@ from refbank.deployment.ports import PortReservations
 from refbank.images.extractor import Extractor
 from refbank.station.results import PixelBox
 from refbank.testing import LocalCluster
+from refbank.vectors import compute_vectors_digest
 
 from .conftest import Line
 from .test_service import Service
@@ -68,8 +69,19 @@ def test_an_image_gets_a_verdict_a_position_and_a_heat_map(line, cluster, scorin
         verdict = station.inspect_part(approved, above_threshold_only=True, include_heat_map=True)
         assert (verdict.outcome, verdict.defect_box) == ("pass", None) and verdict.heat_map
         station.add_known_defect(DEFECT, defect_id="spot")
+        line.sync_station(station)
+        assert line.client.list_registered_defects(line.part_type)[0].defect_id == "spot"
         verdict = station.inspect_part(DEFECT[:-100], part_id="cut")
         assert verdict.outcome == station.list_verdicts("cut")[0].outcome == "not_inspected"
+
+
+def test_an_evaluation_part_is_extracted_where_its_image_is(line, cluster):
+    extractor, path = create_part_type(line, cluster), line.directory / "A-1042.png"
+    path.write_bytes(DEFECT)
+    run_command(cluster, "evaluation-set", "add", line.part_type, path, "--label", "defective")
+    (part,) = line.client.list_evaluation_parts(line.part_type)
+    patches = extractor.extract_patches(DEFECT).reshape(64, -1)
+    assert (part.part_id, part.digest) == ("A-1042", compute_vectors_digest(patches))
 
 
 def test_no_station_uses_other_features_by_mistake(line, cluster):

@@ -2,8 +2,9 @@
 
 from __future__ import annotations
 
+import functools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -27,8 +28,10 @@ from refbank.cli.output import (
     print_json,
     print_records,
 )
+from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError
 from refbank.protocol.evaluation import EvaluationPart
+from refbank.protocol.extractors import get_model_digest
 from refbank.protocol.records import Label
 
 _MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grids are as wide
@@ -68,10 +71,29 @@ def _split_parts(
     return [(part_id, array)]
 
 
+def _select_reader(
+    client: Client, part_type: str, array_name: str | None, extractor_id: str | None
+) -> tuple[Callable[[Path], NDArray[Any]], str | None]:
+    """Return what reads a file's patches, and their extractor's ID.
+
+    Unless the caller names it, a part type with a stored extractor takes images.
+    """
+    if extractor_id is not None or not get_model_digest(
+        client.get_part_type(part_type).extractor_id
+    ):
+        return functools.partial(read_array, name=array_name), extractor_id
+    from refbank.images.extractor import Extractor  # Other commands need no Pillow.
+
+    model = Extractor(client.download_extractor(part_type))
+    return lambda path: model.extract_patches(path).reshape(-1, model.dimension), model.extractor_id
+
+
 @application.command("add")
 def add_parts(
     part_type: PartTypeArgument,
-    files: Annotated[list[Path], typer.Argument(help="Patches, as .npy, .npz or safetensors.")],
+    files: Annotated[
+        list[Path], typer.Argument(help="Patches, or images if the part type has an extractor.")
+    ],
     label: Annotated[Label, typer.Option(help="Of all these parts.")],
     defect_class: Annotated[str | None, typer.Option(help="Such as crack.")] = None,
     part_id: Annotated[
@@ -90,14 +112,15 @@ def add_parts(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Add parts that were never approved into the bank. A repetition has no effect."""
+    """Add parts that were never approved into the bank. No image leaves this machine."""
     file_ids = [part_id or path.stem for path in files]
     if repeated_ids := [key for key, count in Counter(file_ids).items() if count > 1]:
         raise InvalidInputError(f"several files would have part_id={repeated_ids[0]!r}")
     added: list[EvaluationPart] = []
     with open_client(config) as client, create_progress() as progress:
+        read_patches, extractor_id = _select_reader(client, part_type, array_name, extractor_id)
         for path, file_id in progress.track(list(zip(files, file_ids, strict=True))):
-            for key, patches in _split_parts(path, read_array(path, array_name), file_id, is_batch):
+            for key, patches in _split_parts(path, read_patches(path), file_id, is_batch):
                 try:
                     part = client.add_evaluation_part(
                         part_type,

@@ -87,7 +87,7 @@ class DefectRegistrar:
                 self._station_id,
                 defect_id,
                 patches,
-                extractor_id=bank.extractor_id,
+                extractor_id=bank.get_extractor_id(),
                 part_type_id=bank.part_type_id,
                 timeout_seconds=bank.timeout_seconds,
             )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -14,6 +15,7 @@ from refbank.server.admission import backlog_limits, merge_costs
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
 from refbank.server.admission.pending_work import PendingWork
+from refbank.server.cluster.catalog import FEATURE_LEVEL
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.storage.metadata import Record, TransactionResult
@@ -57,6 +59,14 @@ def test_costlier_data_fills_the_backlog_sooner(context):
     ]
     assert 720 > len(floods[0]) > len(floods[1]) > len(floods[2]) > 0
     assert all(estimate_total(context, flood) <= 420 for flood in floods)
+
+
+def test_a_group_admits_more_than_a_node_and_no_more_than_a_node_merges_in_time():
+    flood, divided = create_flood(4000, UNPRUNABLE), replace(FULL_BANK, is_divided=True)
+    alone, together = (admit_uploads(context, flood) for context in (FULL_BANK, divided))
+    assert len(together) > 1.4 * len(alone)
+    assert estimate_total(divided, together) <= 420 < estimate_total(FULL_BANK, together) <= 640
+    assert estimate_total(divided, flood[:2]) == estimate_total(FULL_BANK, flood[:2])
 
 
 def test_slow_merges_and_an_old_backlog_reduce_the_room():
@@ -174,6 +184,7 @@ class Group:
         self.names = [f"p{index}" for index in range(part_type_count)]
         self.members = [SimpleNamespace(node_id=f"n{index}") for index in range(node_count)]
         self.catalog = SimpleNamespace(
+            feature_level=FEATURE_LEVEL,
             heads=dict.fromkeys(self.names, head),
             part_types={
                 name: SimpleNamespace(**vars(PART_TYPE) | {"name": name, "group": "main"})

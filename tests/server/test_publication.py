@@ -1,6 +1,5 @@
 """The acknowledgement hold, cancellation and cost sampling on a running cluster."""
 
-import contextlib
 import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -10,7 +9,7 @@ import psutil
 import pytest
 
 from refbank import Client
-from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -125,23 +124,24 @@ def test_a_node_samples_a_large_backlog_and_admits_what_is_cheap(cluster):
 
 def test_every_node_reports_the_progress_of_a_merge(tmp_path):
     (failpoints := tmp_path / "failpoints").mkdir()
-    (failpoints / "draft-before-manifest.stop").touch()
     environment = {FAILPOINT_DIRECTORY_VARIABLE: str(failpoints)}
     with LocalCluster(tmp_path / "cluster", 3, environment=environment) as cluster:
         client = cluster.create_client()
         client.create_part_type("door", dimension=8, capacity=100)
         assert client.get_merge_progress("door").fraction == 0
-        receipt = client.submit_contribution(
-            "door", create_noise(500, 8, 0), station_id="s1", sequence=1
-        )
-        worker, deadline = wait_until_stopped(failpoints), time.monotonic() + 60
-        for endpoint in cluster.endpoints:
-            with Client([endpoint], cluster.admin_token) as other:
-                while (progress := other.get_merge_progress("door")).step != "indexing":
-                    assert time.monotonic() < deadline, progress
-                assert 0 < progress.fraction < 1
-                assert progress.row_count == progress.inserted_count == 100
-        with contextlib.suppress(psutil.NoSuchProcess):  # A node kills a worker that stays stopped.
-            worker.resume()
+        with hold_failpoint(failpoints, "draft-door"):
+            receipt = client.submit_contribution(
+                "door", create_noise(500, 8, 0), station_id="s1", sequence=1
+            )
+            deadline = time.monotonic() + 120
+            for endpoint in cluster.endpoints:
+                with Client([endpoint], cluster.admin_token) as other:
+                    while (progress := other.get_merge_progress("door")).step != "indexing":
+                        assert time.monotonic() < deadline, progress
+                    assert 0 < progress.fraction < 1
+                    assert progress.row_count == progress.inserted_count == 100
+            while (merge := client.get_status().part_types[0].merge) != progress:
+                assert time.monotonic() < deadline, merge
+            assert progress.describe() == f"indexing, 100 rows, radius {progress.radius:.4g}"
         client.wait_until_published(receipt)
         assert progress.radius == client.get_manifest("door").coverage_radius

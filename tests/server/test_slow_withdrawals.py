@@ -29,7 +29,7 @@ async def publish_version(node, before_removals=None):
     """`before_removals` delays each merge that withdraws many rows."""
 
     async def run_function(_, name, *arguments, **options):
-        for key in "group", "answer_request", "is_optional":
+        for key in "group", "answer_request", "is_optional", "is_urgent":
             options.pop(key, None)
         row_count = sum(len(item.row_indices) for item in options.get("withdrawals", ()))
         if before_removals and row_count > 100:

@@ -2,7 +2,7 @@
 
 A merge compares each new row with the bank and with the other new rows. The time of one such pair
 depends on how much the search prunes: it is sampled, or assumed to be that of a search that prunes
-nothing. The constants are measured in journal/merge-cost.md.
+nothing. The constants are measured in journal/merge-cost.md and divided-merges.md.
 """
 
 from __future__ import annotations
@@ -20,10 +20,10 @@ _UNPRUNED_SECONDS_PER_VALUE = 4e-12  # of one pair, on one core
 _REFINED_SECONDS_PER_VALUE = 1e-10
 _MIN_PAIR_VALUE_COUNT = 32  # The kernels pad shorter rows.
 # If the new rows exceed the free ones, the merge selects among them and rescores evicted rows.
-_BANK_PASS_COUNT, _SELECTION_PASS_COUNT = 2.5, 1.4
+_BANK_PASS_COUNT, _SELECTION_PASS_COUNT = 2.5, 1.2
 _THREAD_EFFICIENCY = 0.85
 # Reading, indexing and writing a row, which is partly serial.
-_ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 20e-6, 0.35e-6, 3
+_ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 15e-6, 0.25e-6, 4
 # An evicted row's vectors are read and scored again, and some of them then evict further rows.
 _CELLS_PER_EVICTION = 1.5
 _READ_SECONDS_PER_VALUE = 0.02e-6

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
-from refbank.cli.output import format_time, print_json, print_records
+from refbank.cli.output import format_time, format_value, print_json, print_records
 from refbank.protocol.messages import ClusterStatus, NodeStatus, PartTypeStatus, Problem
 
 
@@ -100,6 +100,9 @@ def print_status(
         },
         status.part_types,
     )
+    for item in status.part_types:
+        if item.merge is not None and item.merge.row_count is not None:
+            print(format_value(f"Merging {item.part_type.name}: {item.merge.describe()}"))
     if not status.has_quorum:
         print("Pending and held uploads are unknown without a quorum.")
     if silent_ids := _list_silent_storage_nodes(status):

@@ -18,6 +18,7 @@ SEGMENT_SIZE_RATIO = 4  # an added segment absorbs its successors until it is th
 # Absorbing costs a build, and a second search by each vector that has seen the absorbed rows. So a
 # segment of this size stays as it is, unless there are many.
 MIN_KEPT_ROW_COUNT, MAX_KEPT_SEGMENT_COUNT = 2**14, 8
+MIN_SAVED_SEARCHES_PER_ROW = 4
 MIN_LIVE_FRACTION = 0.55  # Below a half, `ExactIndex.update` would train an index in full.
 
 
@@ -36,6 +37,18 @@ class _Segment:
             rows = IndexedRows(self.member_ids, query_count + count)
             self.row_set = RowSet(rows, self.member_ids[:0])
         return self.row_set
+
+
+def _list_row_sets(segments: Sequence[_Segment], query_count: int) -> tuple[RowSet, ...]:
+    """Each index costs a query about as much as a row costs a build, on each node that takes part.
+    So many queries get one index of all added rows."""
+    added_ids = [segment.member_ids for segment in segments if segment.epoch]
+    saved_count = query_count * (len(added_ids) - 1)
+    if saved_count <= MIN_SAVED_SEARCHES_PER_ROW * sum(map(len, added_ids)):
+        return tuple(segment.get_row_set(query_count) for segment in segments)
+    rows = IndexedRows(np.sort(np.concatenate(added_ids)), query_count)
+    initial = (segment.get_row_set(query_count) for segment in segments if not segment.epoch)
+    return *initial, RowSet(rows, rows.vector_ids[:0])
 
 
 class BankIndexes:
@@ -93,7 +106,7 @@ class BankIndexes:
         groups, searches = [], []
         for first in np.flatnonzero(np.bincount(firsts)[: len(segments)]).tolist():
             groups.append(group := np.flatnonzero(firsts == first))
-            row_sets = tuple(segment.get_row_set(len(ids)) for segment in segments[first:])
+            row_sets = _list_row_sets(segments[first:], len(group))
             searches.append(Search(row_sets, ids[group], bounds[group], excludes_self))
         for group, found in zip(
             groups, self.searcher.run_searches(searches, self._source), strict=True

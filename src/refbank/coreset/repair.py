@@ -266,7 +266,8 @@ class _Repair:
             candidates = select_candidates(
                 bank, positions, self._limit_candidates(count), threshold
             )
-        if inserted_count := self._insert_separated(candidates, free_count):
+        was_empty = bank.members.count == 0  # Only one candidate is then selected.
+        if (inserted_count := self._insert_separated(candidates, free_count)) and not was_empty:
             # More candidates make up for most of those that are not selected, such as copies.
             ratio = len(candidates.assignments.vector_ids) / inserted_count
             factor = max(1.0 if share < 1 else math.sqrt(ratio), ratio / 2)

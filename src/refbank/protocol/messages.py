@@ -8,6 +8,7 @@ import msgspec
 from msgspec import Meta
 
 from refbank.protocol.channels import ChannelName, PromotionPolicy, VersionPointer, select_pointer
+from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.limits import (
     MAX_CAPACITY,
     MAX_CREDENTIAL_PART_TYPE_COUNT,
@@ -228,6 +229,7 @@ class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):
     stable_version: int | None = None  # None from a node of release 0.5.0
     promotion_policy: PromotionPolicy = "auto"
     stations: tuple[OpenStation, ...] = ()
+    merge: MergeProgress | None = None  # of the running one
 
 
 class Problem(msgspec.Struct, frozen=True):

@@ -245,6 +245,7 @@ class Node:
         self.merges = MergeScheduler(
             services, self.archives, self.backlog, self.disk, self._witness_wait
         )
+        self.reporter.list_merges = self.merges.list_progress
         self._compactor = Compactor(
             self.coordinator, placement, self.archives, space, merge_thread_count
         )

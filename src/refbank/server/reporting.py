@@ -13,6 +13,7 @@ import psutil
 
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.channels import ChannelState
+from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import (
     ClusterStatus,
     Member,
@@ -55,6 +56,7 @@ class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     resident_bytes: int = 0
     problems: tuple[Problem, ...] = ()
     stations: dict[str, list[OpenStation]] = {}  # by part type
+    merges: dict[str, MergeProgress] = {}  # likewise
 
 
 def measure_processes() -> tuple[float, int]:
@@ -108,6 +110,7 @@ class Reporter:
         self, coordinator: Coordinator, scoring: ScoringService, station_reports: StationReports
     ) -> None:
         self._station_reports = station_reports
+        self.list_merges: Callable[[], dict[str, MergeProgress]] = dict  # of this node
         self._coordinator, self._scoring = coordinator, scoring
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
@@ -133,6 +136,7 @@ class Reporter:
             resident_bytes=resident_bytes,
             problems=tuple(problem for source in self._problem_sources for problem in source()),
             stations=self._station_reports.list_open_stations() if with_stations else {},
+            merges=self.list_merges(),
         )
 
     async def _gather_reports(
@@ -197,6 +201,9 @@ class Reporter:
             for name in report.stations.keys() & self._catalog.part_types.keys():
                 if self._catalog.part_types[name].group == node.member.group:
                     stations[name] += report.stations[name]
+        # Of two nodes that merge one part type, the status shows the one that is ahead.
+        running = (item for report in reports.values() for item in report.merges.items())
+        merges = dict(sorted(running, key=lambda item: item[1].fraction))
         part_types, unpublished = [], _group_by_part_type(records or {})
         for name, part_type in sorted(self._catalog.part_types.items()):
             head = self._catalog.heads.get(name)
@@ -224,6 +231,7 @@ class Reporter:
                     deferred_retraction_count=head.deferred_retraction_count if head else 0,
                     oldest_held_at=held[0].review.held_at if held else None,
                     stations=tuple(stations.get(name, ())),
+                    merge=merges.get(name),
                 )
             )
         status = ClusterStatus(

@@ -25,6 +25,7 @@ from refbank.server.admission.evictions import ScoreBank, select_sample_indices
 from refbank.server.admission.merge_costs import MergeCosts, has_near_zero_rows
 from refbank.server.admission.pending_work import PendingPoller, PendingWork
 from refbank.server.archive.archive import Archive
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import SingleFlight
 from refbank.server.ledger.tail import Tail
@@ -85,6 +86,12 @@ class Backlog:
         head, work = self._catalog.heads.get(name), self.pending.get(name)
         return work if work and work.head_version == (head.version if head else 0) else None
 
+    def _count_machines(self, part_type: PartType) -> int:
+        """The deadline must hold with a bare majority. Nodes on one host share its cores."""
+        if self._is_single_host:
+            return 1
+        return compute_majority(len(self._catalog.list_group(part_type.group)))
+
     def _create_context(self, part_type: PartType) -> MergeContext:
         head, work = self._catalog.heads.get(part_type.name), self._get_work(part_type.name)
         removal_seconds = 0.0
@@ -99,6 +106,8 @@ class Backlog:
             removal_seconds,
             bool(work and work.has_interrupted_removals),
             vector_count=head.vector_count if head else 0,
+            is_divided=self._count_machines(part_type) > 1
+            and self._catalog.feature_level >= FEATURE_LEVEL_0_6,
             version_seconds=estimate_version_seconds(head.row_count if head else 0),
         )
 
@@ -134,14 +143,12 @@ class Backlog:
         return loads
 
     def _create_group_context(self, part_type: PartType) -> MergeContext:
-        """The deadline must hold with a bare majority. Nodes on one host share its cores."""
         others = [
             item for name, item in self._estimate_backlogs().items() if name != part_type.name
         ]
-        group_size = 1 if self._is_single_host else len(self._catalog.list_group(part_type.group))
         return replace(
             self._create_context(part_type),
-            node_count=compute_majority(group_size),
+            node_count=self._count_machines(part_type),
             least_other_seconds=sum(least for least, _ in others),
             other_seconds=sum(largest for _, largest in others),
         )

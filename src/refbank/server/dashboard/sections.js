@@ -122,6 +122,10 @@ function formatWaiting(count, oldestAt, now) {
   return formatCount(count) + (oldestAt == null ? "" : `, oldest ${formatDuration(now - oldestAt)}`);
 }
 
+function formatMerge({ step, row_count: rowCount, radius }) {
+  return `${step}, ${formatCount(rowCount)} rows` + (radius ? `, radius ${radius.toPrecision(4)}` : "");
+}
+
 function createPartTypeCard(item, history, status, now) {
   const { name, dimension, capacity, extractor_id: extractorId } = item.part_type;
   const [isPublished, p99] = [item.version > 0, item.latency_p99_seconds];
@@ -135,6 +139,7 @@ function createPartTypeCard(item, history, status, now) {
       formatWaiting(item.pending_count, item.oldest_pending_at, now),
       hasProblem("publication_late"),
     ),
+    ...(item.merge?.row_count != null && { Merge: formatMerge(item.merge) }),
     "Held for review": createFlagged(formatWaiting(item.held_count, item.oldest_held_at, now), item.held_count),
     "Copies on nodes": createFlagged(
       item.live_replica_count,
@@ -160,7 +165,11 @@ function createPartTypeCard(item, history, status, now) {
   );
 }
 
-export function createPartTypeCards(status, histories, now) {
+export function formatMerge({ step, row_count: rowCount, radius }) {
+  return `${step}, ${formatCount(rowCount)} rows` + (radius ? `, radius ${radius.toPrecision(4)}` : "");
+}
+
+function createPartTypeCards(status, histories, now) {
   if (status.part_types.length === 0) return [createNote("None yet. Create one with refbank part-type create.")];
   return status.part_types.map((item) =>
     createPartTypeCard(item, histories.get(item.part_type.name), status, now),

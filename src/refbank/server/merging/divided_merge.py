@@ -100,6 +100,7 @@ class DividedMerge:
                 bank_blobs=self._bank_blobs,
                 source_id=self._peers.member.node_id,
                 head_version=self._head_version,
+                is_urgent=self._tracker.is_urgent,
             )
 
         async def run_remotely(member: Member, index: int) -> str:
@@ -127,6 +128,7 @@ class DividedMerge:
             subtask=Subtask(blobs, subtasks[index].body),
             source_id=self._peers.member.node_id,
             head_version=self._head_version,
+            is_urgent=self._tracker.is_urgent,
         )
         chunks = [msgspec.msgpack.encode(request)]
         body = await self._call_helper(member, "merge-subtasks", chunks=chunks)

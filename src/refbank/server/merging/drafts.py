@@ -10,7 +10,7 @@ from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.banks.tasks import plan_merge_tasks
 from refbank.banks.version_numbers import compute_unused_vector_id
-from refbank.failpoints import trigger_failpoint
+from refbank.failpoints import trigger_failpoint, wait_at_failpoint
 from refbank.protocol.manifests import Manifest
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import Head
@@ -132,5 +132,6 @@ class DraftBuilder:
                     answer_request=merge.answer_worker,
                 )
             )
+        await wait_at_failpoint(f"draft-{archive.name}")
         await archive.collector.protect_blobs(draft.list_blobs(), self.head_version)
         return draft

@@ -72,6 +72,9 @@ class MergeScheduler:
         """Return None unless this node is merging the part type."""
         return self._publications[name].tracker.progress if name in self._publications else None
 
+    def list_progress(self) -> dict[str, MergeProgress]:
+        return {name: item.tracker.progress for name, item in self._publications.items()}
+
     def find_other_merger(self, name: str) -> Member | None:
         if (work := self._backlog.pending.get(name)) is None or work.lease is None:
             return None

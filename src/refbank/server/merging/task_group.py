@@ -24,7 +24,7 @@ from refbank.protocol.messages import Member
 T = TypeVar("T")
 
 _POLL_SECONDS = 0.5
-_RETRY_SECONDS = 5.0  # after a node's first failure; it doubles with each further one
+_RETRY_SECONDS, _MAX_RETRY_SECONDS = 5.0, 40.0  # It doubles with each failure of a node.
 
 logger = logging.getLogger(__name__)
 
@@ -131,7 +131,9 @@ class TaskGroup:
                 self.task_counts[member.node_id] += 1
         except (RefbankError, OSError) as error:
             logger.info("reassigning a merge task of node %s: %s", member.node_id, error)
-            delay_seconds = _RETRY_SECONDS * 2 ** self._failure_counts[member]
+            delay_seconds = min(
+                _RETRY_SECONDS * 2 ** self._failure_counts[member], _MAX_RETRY_SECONDS
+            )
             self._retry_at[member] = time.monotonic() + delay_seconds
             self._failure_counts[member] += 1
         finally:

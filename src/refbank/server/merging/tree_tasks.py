@@ -25,12 +25,14 @@ class TaskRequest(msgspec.Struct, frozen=True, kw_only=True):
     bank_blobs: list[str]
     source_id: str
     head_version: int
+    is_urgent: bool = False  # see `MergeTracker`
 
 
 class SubtaskRequest(msgspec.Struct, frozen=True, kw_only=True):
     subtask: Subtask
     source_id: str
     head_version: int
+    is_urgent: bool = False  # see `MergeTracker`
 
 
 class TreeRunner:
@@ -45,8 +47,8 @@ class TreeRunner:
         function_name: str,
         *arguments: Any,
     ) -> Any:
-        is_optional = request.source_id != self._peers.member.node_id
-        if is_optional and not self._workers.has_spare_worker(archive.name):
+        is_own, is_urgent = request.source_id == self._peers.member.node_id, request.is_urgent
+        if not (is_own or self._workers.has_spare_worker(archive.name, is_urgent)):
             raise OverloadedError("the node's merge workers are busy")
         await archive.collector.protect_blobs(inputs, request.head_version)
         await archive.fetcher.fetch_blobs(inputs, request.source_id)
@@ -57,7 +59,8 @@ class TreeRunner:
             archive.store.directory,
             *arguments,
             self._thread_count,
-            is_optional=is_optional,
+            is_optional=not (is_own or is_urgent),
+            is_urgent=is_urgent,
         )
         trigger_failpoint("merge-before-task")
         return await archive.fetcher.run_with_blobs(call, request.source_id)

@@ -154,11 +154,13 @@ class WorkerPool:
     def is_full(self) -> bool:
         return self._slots.locked()
 
-    def has_spare_worker(self, part_type: str) -> bool:
-        """Return whether an optional call would delay none of this node's own work."""
+    def has_spare_worker(self, part_type: str, is_urgent: bool) -> bool:
+        """Return whether to accept a call for another node's merge. Only an urgent one may slow
+        this node's own merges."""
         long_since = time.monotonic() - _LONG_CALL_SECONDS
         has_long_call = any(started_at < long_since for started_at in self._started_at.values())
-        return not (self.is_full or has_long_call or part_type in self.supervisors)
+        is_busy = self.is_full or part_type in self.supervisors
+        return not (is_busy or (has_long_call and not is_urgent))
 
     @property
     def has_waiting_part_type(self) -> bool:
@@ -228,11 +230,13 @@ class WorkerPool:
         *arguments: Any,
         answer_request: Callable[[Any], Awaitable[Any]] | None = None,
         is_optional: bool = False,
+        is_urgent: bool = False,
         **options: Any,
     ) -> Any:
         """Call "module:function" in a worker. Cancellation kills the worker.
 
-        The call starts again, at the normal priority, if the part type's supervisor turns urgent.
+        It runs at the normal priority if it `is_urgent`, and starts again at that priority if the
+        part type's supervisor turns urgent.
         `answer_request` answers the function's calls of `ask_node`. Another node repeats a call
         that `is_optional` if it is late, so it uses only idle cores, and fails without them.
         """
@@ -241,9 +245,8 @@ class WorkerPool:
             supervisor = None if is_optional else self.supervisors.get(part_type)
             call = _Call(request, supervisor, answer_request, is_optional)
             while True:
-                worker = await self._take_worker(
-                    part_type, bool(supervisor and supervisor.is_urgent)
-                )
+                is_urgent |= bool(supervisor and supervisor.is_urgent)
+                worker = await self._take_worker(part_type, is_urgent)
                 try:
                     result = await self._call_worker(worker, call)
                     break

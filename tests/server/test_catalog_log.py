@@ -2,14 +2,16 @@
 
 import asyncio
 import shutil
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from refbank.errors import InvalidInputError, UnavailableError
-from refbank.protocol.messages import Member, PartTypeRequest
+from refbank.protocol.credentials import create_credential
+from refbank.protocol.messages import CredentialRequest, Member, PartTypeRequest
 from refbank.protocol.part_type_creation import PartTypeCreation
-from refbank.server.cluster import catalog_log, keys, part_types
+from refbank.server.cluster import administration, catalog_log, keys, part_types
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.storage.sqlite_store import SqliteStore
@@ -161,3 +163,24 @@ async def test_a_part_type_goes_to_the_named_group(store, connect_node):
     assert await part_types.create_part_type(node, "a", PartTypeCreation(dimension=4))
     with pytest.raises(InvalidInputError, match="expected one of main, second"):
         await part_types.create_part_type(node, "c", PartTypeCreation(dimension=4, group="third"))
+
+
+async def test_a_new_credential_reads_no_earlier_one_but_its_spelling_is_checked(
+    store, connect_node
+):
+    node, keyring = connect_node(store), Mock(issue_token=lambda *_: "token")
+    await node.write_catalog({}, {keys.FEATURE_LEVEL: b"%d" % FEATURE_LEVEL})
+
+    async def issue_credential(subject):
+        request, store.record_count = CredentialRequest(role="reader", subject=subject), 0
+        await administration.create_credential(node, keyring, request)
+        return store.record_count
+
+    recovered, restored = (create_credential("reader", name, None, False) for name in ("a", "b"))
+    await store.transact(puts={keys.CREDENTIALS + "recovered": msgspec.json.encode(recovered)})
+    await issue_credential("first")
+    await administration.restore_credential(node, restored)
+    assert [await issue_credential(subject) for subject in ("second", "first")] == [1, 2]
+    for subject in ("A", "B", "First"):
+        with pytest.raises(InvalidInputError, match="only by case"):
+            await issue_credential(subject)

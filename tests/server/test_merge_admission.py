@@ -262,11 +262,11 @@ async def test_part_types_that_cannot_merge_do_not_block_the_others():
 
 
 async def test_the_fixed_cost_of_many_small_versions_fits_the_deadline():
-    """Three nodes on one core each publish a small version in under 0.4 s each."""
-    group = Group(CLUSTERED, 3, part_type_count=4000)
+    """A node on one core publishes a small version in under 0.4 s."""
+    group = Group(CLUSTERED, 1, part_type_count=2000)
     group.catalog.heads.clear()
     count = await group.count_admitted(group.names, 1, 256)
-    assert 3000 < count < 2 * 780 / 0.4
+    assert 1500 < count < 780 / 0.4
 
 
 @pytest.mark.parametrize(

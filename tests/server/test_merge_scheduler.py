@@ -7,6 +7,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from refbank.server.admission import pending_work
 from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
@@ -96,3 +97,36 @@ async def test_a_part_type_whose_inputs_cannot_be_fetched_gets_a_backoff(nodes, 
     with pytest.raises(OSError, match="read error"):
         await merges._run_merge("p", work)
     assert not merges._should_start("p", work, {})
+
+
+async def test_a_long_tail_is_read_in_parts_and_again_after_a_commit(nodes, monkeypatch):
+    monkeypatch.setattr(pending_work, "_MAX_REREAD_ENTRY_COUNT", 1)
+    node, work = nodes[0], PendingWork(0)
+
+    async def read_tail():
+        records = (await node.coordinator.store.read_cached(work.list_tail_reads("p"))).records
+        return work.update_tail("p", records), sum("/entries/" in key for key in records)
+
+    for seed in (1, 2, 3):
+        await node.submit_rows(seed)
+    assert await read_tail() == (True, 3)
+    await node.submit_rows(4)
+    assert await read_tail() == (True, 1)
+    assert work.tail == await node.archive.reconcile_copies()
+    await node.publish_version()
+    await node.submit_rows(5)
+    assert [await read_tail() for _ in range(2)] == [(False, 1), (True, 1)]
+    assert work.tail == await node.archive.reconcile_copies()
+
+
+@pytest.mark.parametrize(("entry_count", "starts_at_once"), [(1, True), (2, False)])
+async def test_only_a_lone_entry_of_an_idle_bank_waits_for_no_others(
+    nodes, monkeypatch, entry_count, starts_at_once
+):
+    monkeypatch.setattr(scheduler, "_IDLE_PART_TYPE_SECONDS", 0.0)
+    await nodes[0].submit_rows(1)
+    await nodes[0].publish_version()
+    merges, work = await create_scheduler(nodes[0])
+    work.entries = dict.fromkeys(range(entry_count))
+    batch_end_at = merges._compute_batch_end(nodes[0].archive.part_type, work)
+    assert (batch_end_at == work.first_seen_at) == starts_at_once

@@ -563,6 +563,7 @@ OPERATIONS = {
         backups.BackupConfirmation,
         backups.BackupConfirmation,
     ),
+    "list_unversioned_names": Operation("List the part types with unpublished state.", list[str]),
     "list_head_digests": Operation("Read each part type's newest digest.", dict[str, str]),
     "get_subject_state": Operation(
         "Read the part type, tombstones and credential of a name or ID.", backups.SubjectState

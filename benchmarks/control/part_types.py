@@ -3,8 +3,8 @@
     python -m benchmarks.control.part_types [--count 3000] [--features bank.npy]
 
 It creates the part types, uploads once to each, and then measures an idle node, the status, the
-metrics, single publications and new credentials. It uses only the public interface, so it also runs
-on earlier releases. The last line holds all figures.
+metrics, single publications, new credentials, a restart and deletions. It uses only the public
+interface, so it also runs on earlier releases. The last line holds all figures.
 """
 
 import argparse
@@ -171,6 +171,29 @@ class Benchmark:
         seconds = time_calls(self._create_credential, range(self._options.credential_count))
         self._record_figures(credential_ms=1000 * np.median(seconds[-30:]))
 
+    def measure_restart(self):
+        """Time a node from its start until it has caught up, and serves its banks again."""
+
+        def count_banks():
+            node = self._client.get_status(timeout_seconds=60).nodes[-1]
+            return len(node.loaded_shards) if node.admitted else 0
+
+        bank_count = count_banks()
+        self._cluster.stop_node(NODE_COUNT - 1)
+        started_at = time.monotonic()
+        self._cluster.start_node(NODE_COUNT - 1)
+        self._cluster.wait_until_ready(timeout_seconds=300)
+        ready_seconds = time.monotonic() - started_at
+        while count_banks() < 0.95 * bank_count:
+            time.sleep(1)
+        self._record_figures(
+            ready_seconds=ready_seconds, loaded_seconds=time.monotonic() - started_at
+        )
+
+    def delete_part_types(self):
+        seconds = time_calls(self._client.delete_part_type, map(format_name, range(5)))
+        self._record_figures(deletion_ms=1000 * np.median(seconds))
+
 
 def parse_options():
     parser = argparse.ArgumentParser(
@@ -204,6 +227,8 @@ def main():
         benchmark.publish_all()
         benchmark.measure_idle_nodes(initial_bytes)
         benchmark.measure_requests()
+        benchmark.measure_restart()
+        benchmark.delete_part_types()
     print("RESULT", *(f"{name}={value}" for name, value in benchmark.figures.items()))
 
 

@@ -399,11 +399,13 @@ def test_a_cluster_that_is_behind_the_backup_is_refused(
         assert client.list_credentials()[-1].revoked == (lost == "revocation")
 
 
-def test_a_pass_of_a_follower_reads_only_what_has_changed(cli, cluster, publish_rows, monkeypatch):
-    def run_pass():
+def test_a_pass_of_a_follower_reads_only_what_has_changed(
+    cli, cluster, publish_rows, create_rows, monkeypatch
+):
+    def run_pass(compares_all=False):
         requests.clear()
         backup_pass.BackupPass(
-            client, BACKUP, cluster.client_config_path, follower_id="f", compares_all=False
+            client, BACKUP, cluster.client_config_path, follower_id="f", compares_all=compares_all
         ).update_backup()
         return requests.copy()
 
@@ -424,7 +426,13 @@ def test_a_pass_of_a_follower_reads_only_what_has_changed(cli, cluster, publish_
     assert {entry.digest, first_digest}.isdisjoint(call.args[1] for call in reader.call_args_list)
     assert not [path for path in run_pass() if path.startswith("/v1/part-types/")]
 
-    (entry, _) = read_backup_index(BACKUP).entries
+    client.create_part_type("new", 4, 10)
+    assert not [path for path in run_pass(True) if path.startswith("/v1/part-types/")]
+    client.reject_contribution("door", hold_upload(cli, client, create_rows)[1])
+    assert not [path for path in run_pass(True) if "idle" in path]
+    assert [len(entry.removals) for entry in read_backup_index(BACKUP).entries] == [1, 0, 0]
+
+    (entry, *_) = read_backup_index(BACKUP).entries
     permanent, recomputable = list_entry_blobs(BACKUP, entry, verify=True)
     blobs = open_backup_blobs(BACKUP, "door", entry.part_type.part_type_id)
     assert entry.version == 3

@@ -213,6 +213,7 @@ def test_every_operation_answers_as_described(
     call("confirm_backup", {"position": call("begin_backup"), "subject": "door"})
     assert call("wait_until_backed_up", **door) == {"is_backed_up": None}
     assert "door" in call("list_head_digests")
+    assert "absent" not in call("list_unversioned_names")
     assert call("get_subject_state", subject="hood")["part_type"] is None
 
     call("begin_restore")

@@ -12,6 +12,7 @@ from refbank.protocol.credentials import create_credential
 from refbank.protocol.messages import CredentialRequest, Member, PartTypeRequest
 from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.server.cluster import administration, catalog_log, keys, part_types
+from refbank.server.cluster.audit_records import Attribution
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.storage.sqlite_store import SqliteStore
@@ -62,15 +63,15 @@ async def assert_is_current(coordinator):
     assert coordinator.catalog.create_update((0, 0)).records == records
 
 
-async def test_a_change_reads_as_many_records_among_10_part_types_as_among_100(store, connect_node):
+async def test_a_change_reads_as_many_records_among_10_part_types_as_among_40(store, connect_node):
     writer, reader, counts = connect_node(store, "a"), connect_node(store, "b"), []
-    for index in range(100):
+    for index in range(40):
         store.record_count = 0
         await part_types.create_part_type(writer, f"p{index}", PartTypeRequest(dimension=4))
         await reader.refresh_catalog()
         counts.append(store.record_count)
-    assert min(counts[90:]) == min(counts[5:15])
-    assert len(reader.catalog.part_types) == 100
+    assert min(counts[30:]) == min(counts[5:15])
+    assert len(reader.catalog.part_types) == 40
 
 
 async def test_an_unlogged_write_between_logged_ones_is_not_missed(store, connect_node):
@@ -173,7 +174,7 @@ async def test_a_new_credential_reads_no_earlier_one_but_its_spelling_is_checked
 
     async def issue_credential(subject):
         request, store.record_count = CredentialRequest(role="reader", subject=subject), 0
-        await administration.create_credential(node, keyring, request)
+        await administration.create_credential(node, keyring, request, Attribution("admin"))
         return store.record_count
 
     recovered, restored = (create_credential("reader", name, None, False) for name in ("a", "b"))

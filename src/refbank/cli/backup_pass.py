@@ -7,6 +7,7 @@ import itertools
 import sys
 import time
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import KW_ONLY, dataclass
 from functools import partial
 from pathlib import Path
@@ -68,6 +69,7 @@ from refbank.system.files import read_checked_file
 
 # A follower reads a part type's whole history only once in this many versions, to pack it.
 _COMPACTION_VERSION_COUNT = 256
+_MAX_SEQUENTIAL_COUNT, _COPY_THREAD_COUNT = 128, 8
 
 
 class _CopiedVersion(NamedTuple):
@@ -235,6 +237,19 @@ def _delete_superseded_blobs(blobs: BlobStore, stored: BackupEntry, entry: Backu
         blobs.delete(digest)
 
 
+def _map_part_types(
+    copy_part_type: Callable[[PartType], BackupEntry], part_types: Sequence[PartType]
+) -> list[BackupEntry]:
+    """Copy many part types concurrently, since a small one mostly waits for round trips."""
+    if len(part_types) <= _MAX_SEQUENTIAL_COUNT:
+        return list(map(copy_part_type, part_types))
+    pool = ThreadPoolExecutor(_COPY_THREAD_COUNT)
+    try:
+        return list(pool.map(copy_part_type, part_types))
+    finally:
+        pool.shutdown(cancel_futures=True)
+
+
 def _verify_deleted_entries(directory: Path, index: BackupIndex) -> None:
     """The cluster no longer has these part types, so their copies cannot be repaired."""
     failures = []
@@ -377,6 +392,9 @@ class BackupPass:
         stored_entries = (*stored.entries, *stored.deleted_entries) if stored else ()
         previous = {entry.part_type.part_type_id: entry for entry in stored_entries}
         deleted = [previous.pop(key) for key in list(previous) if key in deleted_ids]
+        # Before the heads, since a version that is committed in between lists what these had.
+        is_follower_start = self.follower_id and self.compares_all
+        unversioned_names = set(client.list_unversioned_names() if is_follower_start else ())
         unchanged_ids, heads = set(), client.list_head_digests() if self.follower_id else {}
         for key, entry in previous.items():
             digests = format_head_digests(entry.digest, entry.copied_stable_digest)
@@ -388,14 +406,23 @@ class BackupPass:
         if pruned_ids:  # Before the copying, which may need the space.
             pruned = tuple(t for t in tombstones if t.part_type_id in pruned_ids)
             prune_deleted_entries(directory, stored, pruned)
-        entries, cleanups = [], list[Callable[[], None]]()
-        for part_type in part_types.values():
-            if (key := part_type.part_type_id) in deleted_ids:  # The node's catalog lags.
-                raise UnavailableError(f"part_type={part_type.name!r} is being deleted; retry")
-            if key in unchanged_ids and not self.compares_all:
-                entries.append(replace(previous[key], part_type=part_type))
-            else:
-                entries.append(self._copy_part_type(part_type, previous.get(key), cleanups))
+        cleanups = list[Callable[[], None]]()
+
+        def copy_unless_current(part_type: PartType) -> BackupEntry:
+            key, name = part_type.part_type_id, part_type.name
+            entry = previous.get(key)
+            if key in deleted_ids:  # The node's catalog lags.
+                raise UnavailableError(f"part_type={name!r} is being deleted; retry")
+            is_plain = name not in unversioned_names and (
+                not entry or entry.channel == ChannelState()
+            )
+            if entry and key in unchanged_ids and (is_plain or not self.compares_all):
+                return replace(entry, part_type=part_type)
+            if is_follower_start and is_plain and entry is None and name not in heads:
+                return BackupEntry(part_type=part_type, version=0, digest=None)
+            return self._copy_part_type(part_type, entry, cleanups)
+
+        entries = _map_part_types(copy_unless_current, list(part_types.values()))
         index = BackupIndex(
             created_at=created_at,
             entries=tuple(entries),

@@ -263,6 +263,7 @@ class Client:
     wait_until_backed_up = _make_blocking(AsyncClient.wait_until_backed_up)
     begin_backup = _make_blocking(AsyncClient.begin_backup)
     confirm_backup = _make_blocking(AsyncClient.confirm_backup)
+    list_unversioned_names = _make_blocking(AsyncClient.list_unversioned_names)
     list_head_digests = _make_blocking(AsyncClient.list_head_digests)
     get_subject_state = _make_blocking(AsyncClient.get_subject_state)
     register_follower = _make_blocking(AsyncClient.register_follower)

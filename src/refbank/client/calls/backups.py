@@ -41,6 +41,10 @@ class BackupCalls(BaseCalls):
         path = "/v1/backup/confirmations"
         await self._request("POST", path, BackupConfirmation, timeout_seconds, message=confirmation)
 
+    async def list_unversioned_names(self, *, timeout_seconds: float = TIMEOUT) -> list[str]:
+        """Return the part types of which a backup may need more than the newest version."""
+        return await self._request("GET", "/v1/backup/unversioned", list[str], timeout_seconds)
+
     async def list_head_digests(self, *, timeout_seconds: float = TIMEOUT) -> dict[str, str]:
         """Return by part type the result of `format_head_digests`, from a quorum."""
         return await self._request("GET", "/v1/backup/heads", dict[str, str], timeout_seconds)

@@ -18,6 +18,7 @@ from refbank.protocol.backups import (
     format_head_digests,
 )
 from refbank.protocol.call_options import Extension
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.limits import validate_name
 from refbank.server.api.requests import create_json_response, read_message
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, Endpoint
@@ -48,6 +49,15 @@ DECISION_CALLS = {
     ("DELETE", PART_TYPE),
     ("DELETE", "/v1/credentials/{credential_id}"),
 }
+# They hold a part type's removals and records that no version lists yet.
+_UNVERSIONED_PREFIXES = (
+    keys.TAILS,
+    keys.RECORDS,
+    keys.UNMATCHED_RETRACTIONS,
+    keys.REJECTED_UPLOADS,
+    keys.DEFERRED_WITHDRAWALS,
+    keys.WITHDRAWN_APPROVALS,
+)
 
 
 async def _wait_until_backed_up(node: Node, request: web.Request, subject: str) -> bool | None:
@@ -84,6 +94,7 @@ class BackupApi:
         calls = [
             ("POST", "/v1/backup", self.begin_backup),
             ("POST", "/v1/backup/confirmations", self.confirm_backup),
+            ("GET", "/v1/backup/unversioned", self.list_unversioned_names),
             ("GET", "/v1/backup/heads", self.list_head_digests),
             ("GET", "/v1/backup/subjects/{subject}", self.get_subject_state),
             ("PUT", follower, self.register_follower),
@@ -108,6 +119,18 @@ class BackupApi:
         await self._require_pending_records()
         await self._backups.confirm_backup(message)
         return create_json_response(message)
+
+    async def list_unversioned_names(self, _: web.Request) -> web.Response:
+        records = (await self._coordinator.read_with_catalog(_UNVERSIONED_PREFIXES)).records
+        names = {
+            key.removeprefix(prefix).partition("/")[0]
+            for prefix in _UNVERSIONED_PREFIXES
+            for key in records
+            if key.startswith(prefix)
+        }
+        channels = self._node.catalog.channels
+        names.update(name for name, state in channels.items() if state != ChannelState())
+        return create_json_response(sorted(names))
 
     async def list_head_digests(self, _: web.Request) -> web.Response:
         await self._coordinator.refresh_catalog()

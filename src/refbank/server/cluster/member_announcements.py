@@ -33,6 +33,7 @@ class MemberAnnouncer:
     def __init__(self, catalog: Catalog, peers: Peers, transport: Transport) -> None:
         self._catalog, self._peers, self._transport = catalog, peers, transport
         self._requests = SingleFlight()
+        self._message: tuple[int, msgspec.Raw] | None = None  # with the catalog's change count
         self._notified: set[Member] = set()  # removed members that have stored their removal
 
     def _may_lack_members(self, member: Member) -> bool:
@@ -67,6 +68,13 @@ class MemberAnnouncer:
             sample = random.sample(members, min(len(members), _MAX_REQUEST_COUNT))
             await asyncio.gather(*map(self._send_removal, sample))
 
+    def _encode_catalog(self) -> msgspec.Raw:
+        """A member may stay down for days, and the catalog have megabytes."""
+        if self._message is None or self._message[0] != self._catalog.changed.count:
+            content = msgspec.json.encode(self._catalog.create_update((0, 0)))
+            self._message = self._catalog.changed.count, msgspec.Raw(content)
+        return self._message[1]
+
     async def announce_members(self) -> None:
         catalog, running_ids = self._catalog, self._requests.tasks.keys()
         is_voter = self._peers.member in catalog.list_voters()
@@ -81,7 +89,7 @@ class MemberAnnouncer:
             if is_current or member.group is not None  # Others would score from a stale catalog.
         ]
         if request_count := min(len(members), _MAX_REQUEST_COUNT - len(running_ids)):
-            message = msgspec.Raw(msgspec.json.encode(catalog.create_update((0, 0))))
+            message = self._encode_catalog()
             for member in random.sample(members, request_count):
                 send_catalog = functools.partial(self._send_catalog, member, message)
                 self._requests.start_task(member.node_id, send_catalog)

@@ -56,7 +56,7 @@ def main():
     publisher.publish_version(originals)
     for _ in range(3):
         measure_version()
-    indexes = merging.load_indexes(store.blobs, publisher.head.shards, 4)
+    indexes = merging.load_indexes(store.blobs, publisher.head.shards, publisher.head.dimension, 4)
     scores = search_indexes(indexes, history.reshape(-1, 4), thread_count=4)
     scores = [np.tile(values, COPIES_PER_VERSION) for values in scores]
     with patch.object(merging, "score_vectors", lambda *_: scores):

@@ -4,12 +4,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from refbank.banks import division, subtask_worker, tasks
+from refbank.banks import division, merging, shard_cache, subtask_worker, tasks
 from refbank.banks.shard_cache import retain_shards
 from refbank.banks.subtasks import IndexSubtask, SearchSubtask, Subtask, SubtaskResult
 from refbank.banks.verify import verify_version
-from refbank.coreset import bank_indexes, selection
-from refbank.storage.blobs import BlobStore
+from refbank.coreset import bank_indexes, searches, selection
+from refbank.storage.blobs import BlobStore, MissingBlobError
 
 
 class RandomGroup:
@@ -68,17 +68,59 @@ def publish_history(publisher):
     return [*manifests, publisher.publish_version(retracted=shifted[:1], recompute=True)]
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_versions_do_not_depend_on_the_nodes_that_computed_them(create_publisher, tmp_path, seed):
+@pytest.mark.parametrize(("seed", "is_large"), [(0, False), (1, False), (2, True)])
+def test_versions_do_not_depend_on_the_nodes_that_computed_them(
+    create_publisher, tmp_path, monkeypatch, seed, is_large
+):
+    if is_large:
+        monkeypatch.setattr(shard_cache, "MAX_RESIDENT_VALUE_COUNT", 0)
+        monkeypatch.setattr(merging, "_MAX_INDEX_VALUE_COUNT", 8 * 150)
     expected = publish_history(create_publisher("alone", capacity=500))
     publisher = create_publisher("divided", capacity=500)
     publisher.group = group = RandomGroup(publisher, tmp_path / "other", seed)
     manifests = publish_history(publisher)
     assert [item.digest for item in manifests] == [item.digest for item in expected]
     assert verify_version(publisher.store, manifests[-1], 1).passed
-    searches = [body for body in group.remote_bodies if isinstance(body, SearchSubtask)]
-    assert 0 < len(searches) < len(group.remote_bodies)
-    assert {isinstance(rows, int) for body in searches for rows in body.row_sets} == {True, False}
+    bodies = [body for body in group.remote_bodies if isinstance(body, SearchSubtask)]
+    assert 0 < len(bodies) < len(group.remote_bodies)
+    assert {isinstance(rows, int) for body in bodies for rows in body.row_sets} == {True, False}
+
+
+def test_a_large_bank_is_merged_without_its_rows_in_memory(create_publisher, monkeypatch):
+    expected = publish_history(create_publisher("resident", capacity=500))
+    monkeypatch.setattr(shard_cache, "MAX_RESIDENT_VALUE_COUNT", 8 * 499)
+    publisher, residencies, search_indexes = (
+        create_publisher(capacity=500),
+        set(),
+        searches.search_indexes,
+    )
+
+    def record_search(indexes, *arguments, **options):
+        residencies.update(index.residency for index in indexes)
+        return search_indexes(indexes, *arguments, **options)
+
+    monkeypatch.setattr(searches, "search_indexes", record_search)
+    assert (
+        publisher.publish_version([publisher.create_contribution(200) for _ in range(6)]).digest
+        == expected[0].digest
+    )
+    publisher.publish_random_rows(300)
+    assert residencies == {"codes"} and verify_version(publisher.store, publisher.head, 1).passed
+
+
+def test_a_corrupt_row_file_of_a_large_bank_counts_as_missing(publisher, monkeypatch):
+    monkeypatch.setattr(shard_cache, "MAX_RESIDENT_VALUE_COUNT", 0)
+    publisher.publish_random_rows(300)
+    contribution = publisher.create_contribution(100)
+    expected = publisher.build_draft([contribution])  # The shards are now cached.
+    path = publisher.store.blobs.get_path(digest := publisher.head.shards[0].base)
+    content = path.read_bytes()
+    path.write_bytes(bytes(len(content)))
+    with pytest.raises(MissingBlobError, match=digest):
+        publisher.build_draft([contribution])
+    assert digest not in publisher.store.blobs
+    publisher.store.blobs.write([content])
+    assert publisher.build_draft([contribution]).digest == expected.digest
 
 
 def test_progress_rises_in_rows_and_ends_at_the_coverage_radius(create_publisher, tmp_path):

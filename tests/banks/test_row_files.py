@@ -8,12 +8,13 @@ import weakref
 import numpy as np
 import pytest
 
+from refbank.banks.shard_loading import open_shard
+from refbank.banks.shard_rows import DamagedRowsError
 from refbank.banks.shards import load_shard, write_base, write_delta
 from refbank.errors import UnavailableError
 from refbank.replication import row_files
 from refbank.replication.residency import BankMemory, plan_residencies
-from refbank.replication.row_files import DamagedRowsError, RowFiles
-from refbank.replication.shard_loading import open_shard
+from refbank.replication.row_files import RowFiles
 from refbank.search import Cancellation, ExactIndex, SearchCancelledError, search_indexes
 from refbank.station.replica import stored_codes
 from refbank.storage import file_reads

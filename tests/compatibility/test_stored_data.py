@@ -18,6 +18,7 @@ import numpy as np
 import pytest
 
 from refbank import Station
+from refbank.banks.shard_loading import open_shard
 from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore
 from refbank.deployment.ports import PortReservations
@@ -25,7 +26,6 @@ from refbank.deployment.topology import NodeSpec
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.messages import Credential
 from refbank.replication.row_files import RowFiles
-from refbank.replication.shard_loading import open_shard
 from refbank.search import search_indexes
 from refbank.server.cluster import keys
 from refbank.server.identity.label import read_label

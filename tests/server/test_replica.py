@@ -7,10 +7,10 @@ import msgspec
 import numpy as np
 import pytest
 
+from refbank.banks.shard_loading import open_shard
 from refbank.banks.shards import load_shard, write_base, write_delta
 from refbank.errors import InvalidInputError
 from refbank.replication.row_files import RowFiles
-from refbank.replication.shard_loading import open_shard
 from refbank.replication.subscriber import LoadedVersion
 from refbank.search import ExactIndex
 from refbank.server.scoring.replica import BankReplica

@@ -12,9 +12,10 @@ import numpy as np
 import pytest
 
 from refbank import Client
+from refbank.banks import shard_loading
 from refbank.protocol.manifests import list_replica_blobs
 from refbank.replication import residency as residency_module
-from refbank.replication import row_files, shard_loading
+from refbank.replication import row_files
 from refbank.station import floor as floor_module
 from refbank.station.replica import replica as replica_module
 from refbank.station.replica import stored_codes

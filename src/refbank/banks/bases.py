@@ -27,7 +27,7 @@ class BaseWriter:
     dimension: int
     read_vectors: Callable[[VectorIds], Vectors]
     thread_count: int
-    shard_cache: dict[str, LoadedShard] | None = None  # receives each base, under its digest
+    receive_shard: Callable[[LoadedShard], None] | None = None  # gets each base, loaded
     keeps_disk_reserve: bool = False  # A base that does not fit the spare space raises an OSError.
 
     def write_bases(
@@ -56,8 +56,8 @@ class BaseWriter:
         del index  # so that it is not in memory beside its stored copy
         shard = load_shard(self.blobs, layout)
         self._check_base(shard, row_ids, thread_count)
-        if self.shard_cache is not None:
-            self.shard_cache[layout.base] = shard
+        if self.receive_shard is not None:
+            self.receive_shard(shard)
         return layout
 
     def _check_base(self, shard: LoadedShard, row_ids: VectorIds, thread_count: int) -> None:

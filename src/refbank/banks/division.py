@@ -75,10 +75,12 @@ class DividedSearcher:
         shards: Sequence[ShardLayout],
         indexes: Sequence[ExactIndex],
         thread_count: int,
+        *,
+        keeps_rows: bool,
     ) -> None:
         self._group, self._blobs, self._part_type, self._reader = group, blobs, part_type, reader
         self._shards, self._indexes = tuple(shards), indexes[: len(shards)]
-        self._thread_count, self._local = thread_count, LocalSearcher(thread_count)
+        self._thread_count, self._local = thread_count, LocalSearcher(thread_count, keeps_rows)
         self._stored_rows: WeakKeyDictionary[IndexedRows, StoredRows] = WeakKeyDictionary()
 
     def run_searches(self, searches: Sequence[Search], source: VectorSource) -> list[Neighbors]:
@@ -125,7 +127,7 @@ class DividedSearcher:
         removed_ids = {str(i): row_set.removed_ids for i, row_set in enumerate(search.row_sets)}
         return SearchSubtask(
             dimension=self._part_type.dimension,
-            capacity=self._part_type.capacity,
+            keeps_rows=self._local.keeps_rows,
             shards=self._shards,
             row_sets=[self._store_rows(row_set.rows) for row_set in search.row_sets],
             removed_ids=write_segment(self._blobs, ID_LIST_KIND, **removed_ids),

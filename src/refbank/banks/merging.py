@@ -6,6 +6,7 @@ Both functions only add blobs, so they can be repeated after a crash or a Missin
 from __future__ import annotations
 
 import functools
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 from itertools import zip_longest
@@ -30,7 +31,7 @@ from refbank.banks.row_changes import (
 )
 from refbank.banks.runs import StoredRun
 from refbank.banks.segments import read_segment, write_segment
-from refbank.banks.shard_cache import cached_shards, load_indexes, retain_shards
+from refbank.banks.shard_cache import cache_shard, fits_memory, load_indexes, retain_shards
 from refbank.banks.store import PartTypeStore, open_blob_store, read_manifest
 from refbank.banks.subtask_worker import drop_temporary_indexes
 from refbank.banks.subtasks import SINGLE_NODE, DraftProgress, Group
@@ -62,6 +63,7 @@ from refbank.storage.blobs import BlobStore
 from refbank.vectors import Distances, VectorIds
 
 _OUTPUT_KIND = "merge-output"
+_MAX_INDEX_VALUE_COUNT = 2**27  # of one build, whose rows are in memory twice; for large banks
 
 _open_store = functools.lru_cache(maxsize=1)(PartTypeStore)
 
@@ -81,7 +83,11 @@ def run_merge_task(
     table = create_leaf_table(task.leaves)
     reader = VectorReader(blobs, table, task.dimension, thread_count)
     vector_ids = list_vector_ids(table[:0] if child_outputs else table)
-    indexes = load_indexes(blobs, base.shards, thread_count) if base and not child_outputs else []
+    indexes = (
+        load_indexes(blobs, base.shards, task.dimension, thread_count)
+        if base and not child_outputs
+        else []
+    )
     distances, nearest_ids = score_vectors(indexes, reader, vector_ids, thread_count)
     options = reader, task.capacity, threshold, thread_count, task.max_reduced_count
     if child_outputs:
@@ -196,6 +202,9 @@ def build_draft(
         _open_store.cache_clear()  # It may hold versions that a disaster recovery gave up.
         raise
     reader = VectorReader(blobs, ledger.committed, part_type.dimension, thread_count, ledger.added)
+    load_shards = functools.partial(
+        load_indexes, blobs, dimension=part_type.dimension, thread_count=thread_count
+    )
     write_run = functools.partial(StoredRun.write, blobs)
     if base is None:
         indexes, checkpoint = [], Checkpoint(CoverageState.create_empty())
@@ -209,7 +218,7 @@ def build_draft(
         )
         indexes, checkpoint = [index], Checkpoint(state)
     else:
-        indexes = load_indexes(blobs, base.shards, thread_count)
+        indexes = load_shards(base.shards)
         checkpoint = read_checkpoint(blobs, base)
 
     # New vectors that are already retracted are not scored.
@@ -223,6 +232,7 @@ def build_draft(
     else:
         distances[live], nearest_ids[live] = score_vectors(indexes, reader, live_ids, thread_count)
     shards = base.shards if base and not recompute else ()
+    is_large = not fits_memory(min(part_type.capacity, ledger.vector_count), part_type.dimension)
     result = repair_bank(
         replace(checkpoint.state, vector_count=ledger.first_new_id),
         indexes,
@@ -235,7 +245,10 @@ def build_draft(
         retracted_vector_ids=ledger.new_retracted_ids,
         write_run=write_run,
         thread_count=thread_count,
-        searcher=DividedSearcher(group, blobs, part_type, reader, shards, indexes, thread_count),
+        searcher=DividedSearcher(
+            group, blobs, part_type, reader, shards, indexes, thread_count, keeps_rows=not is_large
+        ),
+        max_index_row_count=_MAX_INDEX_VALUE_COUNT // part_type.dimension if is_large else math.inf,
         report_progress=lambda progress: group.report_progress(DraftProgress(*progress)),
     )
     trigger_failpoint("draft-after-repair")
@@ -245,7 +258,8 @@ def build_draft(
     group.report_progress(
         DraftProgress(len(row_ids), len(changes[0]), result.coverage_radius, is_certified=True)
     )
-    bases = BaseWriter(blobs, part_type.dimension, reader.read_vectors, thread_count, cached_shards)
+    receive_shard = None if is_large else cache_shard
+    bases = BaseWriter(blobs, part_type.dimension, reader.read_vectors, thread_count, receive_shard)
     write_bases = functools.partial(write_divided_bases, group, bases, reader)
     writer = LayoutWriter(
         blobs, part_type, reader.read_vectors, thread_count, write_bases, may_compact=may_compact
@@ -254,7 +268,6 @@ def build_draft(
         layout = writer.create_layout(row_ids)
     elif compaction and _can_adopt(compaction, store, base):
         indexes.clear()  # so that the old and the new bases are not in memory together
-        load_shards = functools.partial(load_indexes, blobs, thread_count=thread_count)
         layout = writer.adopt_compaction(base, compaction, load_shards, row_ids)
     else:
         layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids, *changes)
@@ -268,7 +281,7 @@ def build_draft(
         nonempty = store.read_manifest(previous) if previous else None
     retraction_gap = nonempty.retraction_gap if nonempty else 0.0
     if len(row_ids) and len(removed_ids := ledger.list_removed_ids(nonempty)):
-        new_indexes = load_indexes(blobs, layout.shards, thread_count)
+        new_indexes = load_shards(layout.shards)
         gaps, _ = score_vectors(new_indexes, reader, removed_ids, thread_count, top_count=1)
         retraction_gap += float(np.nanmax(gaps))
     filter_threshold = (result.separation or 0.0) if len(row_ids) == part_type.capacity else 0.0

@@ -53,14 +53,16 @@ def _open_rows(
 ) -> IndexedRows:
     if isinstance(rows, int):
         if (layout := subtask.shards[rows]) not in _cached_rows:
-            index = load_indexes(blobs, subtask.shards, thread_count)[rows]
+            index = load_indexes(blobs, subtask.shards, subtask.dimension, thread_count)[rows]
             _cached_rows[layout] = IndexedRows(np.empty(0, np.int64), index=index)
         return _cached_rows[layout]
     if rows.blob not in _cached_rows:
         content = read_segment(blobs, rows.blob, ID_LIST_KIND)["vector_list"].data
         vector_list = msgspec.msgpack.decode(content, type=VectorList)
         reader, [ids] = _open_vectors(blobs, [vector_list], subtask.dimension, thread_count)
-        index = IndexedRows(ids, rows.query_count).build_index(reader, thread_count)
+        index = IndexedRows(ids, rows.query_count).build_index(
+            reader, thread_count, subtask.keeps_rows
+        )
         _cached_rows[rows.blob] = IndexedRows(ids, index=index)
     return _cached_rows[rows.blob]
 

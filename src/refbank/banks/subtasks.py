@@ -36,7 +36,7 @@ class SearchSubtask(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Its result is the queries' float64 distances, followed by their int64 nearest rows."""
 
     dimension: int
-    capacity: int
+    keeps_rows: bool  # in the temporary indexes
     shards: tuple[ShardLayout, ...]  # of the draft's base
     row_sets: list[int | StoredRows]  # A number is an index of `shards`.
     removed_ids: str  # an ID list with one array for each of `row_sets`, named by its index

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -39,23 +40,17 @@ class _Segment:
         return self.row_set
 
 
-def _list_row_sets(segments: Sequence[_Segment], query_count: int) -> tuple[RowSet, ...]:
-    """Each index costs a query about as much as a row costs a build, on each node that takes part.
-    So many queries get one index of all added rows."""
-    added_ids = [segment.member_ids for segment in segments if segment.epoch]
-    saved_count = query_count * (len(added_ids) - 1)
-    if saved_count <= MIN_SAVED_SEARCHES_PER_ROW * sum(map(len, added_ids)):
-        return tuple(segment.get_row_set(query_count) for segment in segments)
-    rows = IndexedRows(np.sort(np.concatenate(added_ids)), query_count)
-    initial = (segment.get_row_set(query_count) for segment in segments if not segment.epoch)
-    return *initial, RowSet(rows, rows.vector_ids[:0])
-
-
 class BankIndexes:
     def __init__(
-        self, indexes: Sequence[ExactIndex], source: VectorSource, searcher: Searcher
+        self,
+        indexes: Sequence[ExactIndex],
+        source: VectorSource,
+        searcher: Searcher,
+        max_row_count: float = np.inf,
     ) -> None:
-        self._source, self.searcher, self._segments = source, searcher, list[_Segment]()
+        """No index of added rows has more than `max_row_count`."""
+        self._source, self.searcher, self.max_row_count = source, searcher, max_row_count
+        self._segments: list[_Segment] = []
         for index in indexes:
             ids = index.get_row_ids()
             self._segments.append(_Segment(ids, 0, RowSet(IndexedRows(ids, index=index), ids[:0])))
@@ -66,24 +61,30 @@ class BankIndexes:
         ids = [segment.member_ids for segment in self._segments]
         return np.sort(np.concatenate([np.empty(0, np.int64), *ids]))
 
+    def _list_added_sizes(self) -> list[int]:
+        return [len(segment.member_ids) for segment in self._segments if segment.epoch]
+
     def _may_absorb_last(self, added_count: int) -> bool:
-        sizes = [len(segment.member_ids) for segment in self._segments if segment.epoch]
-        if not sizes or sizes[-1] > SEGMENT_SIZE_RATIO * added_count:
+        sizes = self._list_added_sizes()
+        max_size = min(SEGMENT_SIZE_RATIO * added_count, self.max_row_count - added_count)
+        if not sizes or sizes[-1] > max_size:
             return False
         return sizes[-1] < MIN_KEPT_ROW_COUNT or len(sizes) > MAX_KEPT_SEGMENT_COUNT
 
     def insert_rows(self, vector_ids: VectorIds, superset: IndexedRows | None = None) -> None:
         """The index of `superset`, which a search has built, serves for `vector_ids` too."""
         self.epoch += 1
-        is_indexed = superset is not None and len(vector_ids) >= MIN_KEPT_ROW_COUNT
-        if superset and is_indexed and len(self._segments) <= 2 * MAX_KEPT_SEGMENT_COUNT:
+        has_room = len(self._list_added_sizes()) <= 2 * MAX_KEPT_SEGMENT_COUNT
+        if superset is not None and has_room and len(vector_ids) >= MIN_KEPT_ROW_COUNT:
             ids = np.sort(vector_ids)
             others = np.delete(superset.vector_ids, find_positions(superset.vector_ids, ids))
             self._segments.append(_Segment(ids, self.epoch, RowSet(superset, others)))
             return
         while self._may_absorb_last(len(vector_ids)):
             vector_ids = np.concatenate([self._segments.pop().member_ids, vector_ids])
-        self._segments.append(_Segment(np.sort(vector_ids), self.epoch))
+        count = max(math.ceil(len(vector_ids) / self.max_row_count), 1)
+        parts = np.array_split(np.sort(vector_ids), count)
+        self._segments += [_Segment(ids, self.epoch) for ids in parts]
 
     def remove_rows(self, vector_ids: VectorIds) -> None:
         vector_ids = np.sort(vector_ids)
@@ -96,6 +97,17 @@ class BankIndexes:
                     segment.row_set = RowSet(rows, removed_ids)
                 segment.member_ids = np.delete(segment.member_ids, positions)
 
+    def _list_row_sets(self, segments: Sequence[_Segment], query_count: int) -> tuple[RowSet, ...]:
+        """Each index costs a query about as much as a row costs a build, on each node that takes
+        part. So many queries get one index of all added rows."""
+        added_ids = [segment.member_ids for segment in segments if segment.epoch]
+        max_count = query_count * (len(added_ids) - 1) / MIN_SAVED_SEARCHES_PER_ROW
+        if sum(map(len, added_ids)) >= min(max_count, self.max_row_count):
+            return tuple(segment.get_row_set(query_count) for segment in segments)
+        rows = IndexedRows(np.sort(np.concatenate(added_ids)), query_count)
+        initial = (segment.get_row_set(query_count) for segment in segments if not segment.epoch)
+        return *initial, RowSet(rows, rows.vector_ids[:0])
+
     def improve_assignments(
         self, assignments: Assignments, epochs: NDArray[np.int32], *, excludes_self: bool = False
     ) -> None:
@@ -106,7 +118,7 @@ class BankIndexes:
         groups, searches = [], []
         for first in np.flatnonzero(np.bincount(firsts)[: len(segments)]).tolist():
             groups.append(group := np.flatnonzero(firsts == first))
-            row_sets = _list_row_sets(segments[first:], len(group))
+            row_sets = self._list_row_sets(segments[first:], len(group))
             searches.append(Search(row_sets, ids[group], bounds[group], excludes_self))
         for group, found in zip(
             groups, self.searcher.run_searches(searches, self._source), strict=True

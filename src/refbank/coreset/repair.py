@@ -83,6 +83,7 @@ def repair_bank(
     write_run: RunWriter = MemoryRun,
     thread_count: int = 1,
     searcher: Searcher | None = None,
+    max_index_row_count: float = np.inf,
     report_progress: ProgressReporter = lambda _: None,
 ) -> RepairResult:
     """Return a certified bank over the vectors of `state` and the new vectors. No input changes.
@@ -96,7 +97,9 @@ def repair_bank(
     retracted_ids = np.asarray(retracted_vector_ids, np.int64)
     _check_arguments(state, new_distances, new_nearest_ids, retracted_ids, capacity, epsilon)
     searcher = searcher or LocalSearcher(thread_count)
-    bank = WorkingBank(state, bank_indexes, source, write_run, thread_count, searcher)
+    bank = WorkingBank(
+        state, bank_indexes, source, write_run, thread_count, searcher, max_index_row_count
+    )
     if not np.array_equal(indexed_ids := bank.indexes.get_row_ids(), state.get_member_ids()):
         raise RefbankError(
             f"bank_indexes hold {len(indexed_ids)} rows, which are not the "
@@ -245,9 +248,8 @@ class _Repair:
 
     def _limit_candidates(self, count: float) -> int:
         """A round holds its candidates' vectors in memory."""
-        return max(
-            int(min(count, max(self._capacity, _MIN_CANDIDATE_LIMIT))), selection.MAX_ORDERED_COUNT
-        )
+        limit = min(max(self._capacity, _MIN_CANDIDATE_LIMIT), self._bank.indexes.max_row_count)
+        return max(int(min(count, limit)), selection.MAX_ORDERED_COUNT)
 
     # Each of the next four methods returns the number of vectors that it has inserted.
 

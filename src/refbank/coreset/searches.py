@@ -13,9 +13,9 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from refbank.coreset.sources import VectorSource
-from refbank.search import ExactIndex, search_indexes
+from refbank.search import Cancellation, ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import map_in_threads
-from refbank.vectors import Distances, VectorIds
+from refbank.vectors import Distances, VectorIds, Vectors
 
 # Of the queries that one thread reads and searches at once. A search sorts them by position, so
 # a larger batch shares more reads of the index. The allocator maps a much larger one anew.
@@ -32,13 +32,24 @@ class IndexedRows:
     query_count: float = np.inf  # expected; it selects how much the build trains
     index: ExactIndex | None = None  # if it exists already
 
-    def build_index(self, source: VectorSource, thread_count: int) -> ExactIndex:
-        return ExactIndex.build(
+    def build_index(self, source: VectorSource, thread_count: int, keeps_rows: bool) -> ExactIndex:
+        """Unless it `keeps_rows`, the index reads those that a search needs from `source`."""
+        index = ExactIndex.build(
             source.read_vectors(self.vector_ids),
             row_ids=self.vector_ids,
             thread_count=thread_count,
             expected_query_count=self.query_count,
         )
+        if keeps_rows:
+            return index
+        return index.attach_source(_IndexSource(source)).change_residency("codes")
+
+
+class _IndexSource(NamedTuple):
+    source: VectorSource
+
+    def read_rows(self, row_ids: VectorIds, _: Cancellation, /) -> Vectors:
+        return self.source.read_vectors(row_ids)
 
 
 class RowSet(NamedTuple):
@@ -82,14 +93,14 @@ class _CachedIndex(NamedTuple):
 
 
 class LocalSearcher:
-    def __init__(self, thread_count: int) -> None:
-        self._thread_count = thread_count
+    def __init__(self, thread_count: int, keeps_rows: bool = True) -> None:
+        self._thread_count, self.keeps_rows = thread_count, keeps_rows
         self._indexes: WeakKeyDictionary[IndexedRows, _CachedIndex] = WeakKeyDictionary()
 
     def _prepare_index(self, row_set: RowSet, source: VectorSource) -> ExactIndex:
         rows, removed_ids = row_set
         if (cached := self._indexes.get(rows)) is None:
-            index = rows.index or rows.build_index(source, self._thread_count)
+            index = rows.index or rows.build_index(source, self._thread_count, self.keeps_rows)
             cached = _CachedIndex(index, removed_ids[:0], index)
         index, count = cached.remaining, len(cached.removed_ids)
         if not np.array_equal(removed_ids[:count], cached.removed_ids):

@@ -44,10 +44,11 @@ class WorkingBank:
         write_run: RunWriter,
         thread_count: int,
         searcher: Searcher,
+        max_index_row_count: float = np.inf,
     ) -> None:
         self.source, self.thread_count = source, thread_count
         self.members = MemberTable(state.members)
-        self.indexes = BankIndexes(indexes, source, searcher)
+        self.indexes = BankIndexes(indexes, source, searcher, max_index_row_count)
         self.resident = Assignments.concatenate([state.resident])
         self._scored_epochs = np.full(len(self.resident.vector_ids), NEVER_SCORED, np.int32)
         self._cells = cells.CellStore(state, self.members, write_run)

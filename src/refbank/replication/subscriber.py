@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from refbank.banks.shard_loading import OpenShard, open_shard
 from refbank.banks.store import read_manifest
 from refbank.concurrency import gather_or_cancel
 from refbank.failpoints import trigger_failpoint
@@ -17,7 +18,6 @@ from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.residency import RANKS, SlowSearchDetector
 from refbank.replication.row_files import RowFiles
-from refbank.replication.shard_loading import OpenShard, open_shard
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
 from refbank.replication.version_selection import Candidate, select_version

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Collection, Sequence
 
 from refbank.banks.export import rebuild_index
+from refbank.banks.shard_loading import OpenShard
 from refbank.banks.store import read_manifest
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.channels import VersionPointer
@@ -17,7 +18,6 @@ from refbank.protocol.manifests import Manifest, decode_manifest, list_replica_b
 from refbank.protocol.messages import Member
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.residency import compute_usable_bytes
-from refbank.replication.shard_loading import OpenShard
 from refbank.replication.subscriber import LoadedVersion, Subscriber
 from refbank.replication.threads import run_at_low_priority
 from refbank.search import Residency

@@ -14,12 +14,12 @@ import numpy as np
 
 from refbank.banks.row_changes import compute_rows_digest, read_row_changes, subtract_ids
 from refbank.banks.segments import read_segment
+from refbank.banks.shard_loading import OpenShard
 from refbank.banks.shards import DELTA_KIND, write_delta
 from refbank.banks.store import read_manifest
 from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest, ShardLayout
 from refbank.protocol.routing import Router
-from refbank.replication.shard_loading import OpenShard
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
 from refbank.search import Cancellation

@@ -14,10 +14,11 @@ import msgspec
 from blake3 import blake3
 
 from refbank.banks.segments import Arrays, encode_segment, read_segment
+from refbank.banks.shard_loading import OpenShard
+from refbank.banks.shard_rows import ShardRows
 from refbank.errors import RefbankError
 from refbank.protocol.manifests import ShardLayout
-from refbank.replication.row_files import RowFiles, ShardRows
-from refbank.replication.shard_loading import OpenShard
+from refbank.replication.row_files import RowFiles
 from refbank.search import ExactIndex
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.storage.blobs import BlobStore

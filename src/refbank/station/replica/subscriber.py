@@ -13,6 +13,7 @@ from pathlib import Path
 
 import msgspec
 
+from refbank.banks.shard_loading import OpenShard
 from refbank.errors import UnavailableError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest, ShardLayout, list_replica_blobs
@@ -24,7 +25,6 @@ from refbank.replication.residency import (
     plan_residencies,
 )
 from refbank.replication.resources import check_disk_space, check_memory, estimate_download_bytes
-from refbank.replication.shard_loading import OpenShard
 from refbank.replication.sharing import HostRegistry, SharingSource
 from refbank.replication.source import BlobSource
 from refbank.replication.subscriber import LoadedVersion, Subscriber

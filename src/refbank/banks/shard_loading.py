@@ -6,7 +6,7 @@ import dataclasses
 import math
 import os
 from dataclasses import dataclass
-from typing import BinaryIO
+from typing import BinaryIO, get_args
 
 import numpy as np
 from blake3 import blake3
@@ -14,22 +14,20 @@ from numpy.typing import NDArray
 
 from refbank.banks.local_rows import HEADER_BYTES, ID_ARRAY_NAMES
 from refbank.banks.segments import ArrayExtent, Arrays, decode_segment_header
-from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, compute_net_changes
-from refbank.errors import InvalidInputError
-from refbank.forks import cached_property
-from refbank.protocol.manifests import ShardLayout
-from refbank.replication.residency import RANKS
-from refbank.replication.row_files import (
+from refbank.banks.shard_rows import (
     FILE_SHIFT,
-    RowFiles,
+    RowReader,
     RowTable,
     ShardRows,
     compute_checksums,
 )
-from refbank.replication.threads import yield_to_live_searches
+from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, compute_net_changes
+from refbank.errors import InvalidInputError
+from refbank.forks import cached_property
+from refbank.protocol.manifests import ShardLayout
 from refbank.search import ExactIndex, Residency
 from refbank.search.cpu.runtime.structs import allocate_aligned
-from refbank.storage.blobs import BlobStore, CorruptBlobError, MissingBlobError
+from refbank.storage.blobs import CorruptBlobError, MissingBlobError
 
 _CHUNK_BYTES = 2**22
 
@@ -44,7 +42,10 @@ class OpenShard:
     def byte_counts(self) -> dict[Residency, int]:
         """The memory that it would take with each residency."""
         table_bytes = sum(array.nbytes for array in self.rows.get_arrays().values())
-        return {residency: table_bytes + self.index.count_bytes(residency) for residency in RANKS}
+        return {
+            residency: table_bytes + self.index.count_bytes(residency)
+            for residency in get_args(Residency)
+        }
 
     def change_residency(self, residency: Residency, thread_count: int = 1) -> OpenShard:
         if residency == self.index.residency:
@@ -53,25 +54,31 @@ class OpenShard:
         return dataclasses.replace(self, index=index)
 
 
-def _read_array(file: BinaryIO, hasher: blake3, array: NDArray[np.generic]) -> None:
+def _read_array(
+    reader: RowReader, file: BinaryIO, hasher: blake3, array: NDArray[np.generic]
+) -> None:
     view = array.reshape(-1).view(np.uint8).data
     for start in range(0, len(view), _CHUNK_BYTES):
-        yield_to_live_searches()
+        reader.yield_thread()
         file.readinto(chunk := view[start : start + _CHUNK_BYTES])  # type: ignore[attr-defined]
         hasher.update(chunk)
 
 
-def _read_checksums(file: BinaryIO, hasher: blake3, extent: ArrayExtent) -> NDArray[np.uint64]:
+def _read_checksums(
+    reader: RowReader, file: BinaryIO, hasher: blake3, extent: ArrayExtent
+) -> NDArray[np.uint64]:
     row_count, dimension = extent.shape
     checksums = np.empty(row_count, np.uint64)
     buffer = np.empty((_CHUNK_BYTES // (4 * dimension) + 1, dimension), np.float32)
     for start in range(0, row_count, len(buffer)):
-        _read_array(file, hasher, rows := buffer[: row_count - start])
+        _read_array(reader, file, hasher, rows := buffer[: row_count - start])
         checksums[start : start + len(rows)] = compute_checksums(rows)
     return checksums
 
 
-def _stream_segment(file: BinaryIO, hasher: blake3, kind: str) -> tuple[Arrays, ArrayExtent]:
+def _stream_segment(
+    reader: RowReader, file: BinaryIO, hasher: blake3, kind: str
+) -> tuple[Arrays, ArrayExtent]:
     """Return the arrays, with checksums in place of the rows, and the extent of the rows."""
     stored_kind, extents, size = decode_segment_header(file.read(HEADER_BYTES))
     rows = extents.get("vectors")
@@ -87,26 +94,26 @@ def _stream_segment(file: BinaryIO, hasher: blake3, kind: str) -> tuple[Arrays, 
     for name, extent in extents.items():
         hasher.update(file.read(extent.start - file.tell()))
         if extent is rows:
-            arrays[name] = _read_checksums(file, hasher, extent)
+            arrays[name] = _read_checksums(reader, file, hasher, extent)
         else:
             array = allocate_aligned(math.prod(extent.shape), np.dtype(extent.dtype))
-            _read_array(file, hasher, array)
+            _read_array(reader, file, hasher, array)
             arrays[name] = array.reshape(extent.shape)
     hasher.update(file.read())
     return arrays, rows
 
 
 def read_row_file(
-    blobs: BlobStore, digest: str, kind: str, file_index: int
+    reader: RowReader, digest: str, kind: str, file_index: int
 ) -> tuple[Arrays, RowTable, int]:
     """Verify a segment in one pass. Return its other arrays, its unsorted rows and their dimension.
 
     Raises MissingBlobError, also for a corrupt or unreadable file, which then counts as absent.
     """
-    hasher = blake3()
+    blobs, hasher = reader.blobs, blake3()
     try:
         with blobs.get_path(digest).open("rb") as file:
-            arrays, extent = _stream_segment(file, hasher, kind)
+            arrays, extent = _stream_segment(reader, file, hasher, kind)
     except FileNotFoundError:
         raise MissingBlobError(digest) from None
     except (InvalidInputError, ValueError, OSError):
@@ -121,8 +128,8 @@ def read_row_file(
     return arrays, RowTable(ids, locations, arrays.pop("vectors")), dimension
 
 
-def _open_base(files: RowFiles, layout: ShardLayout) -> OpenShard:
-    arrays, table, dimension = read_row_file(files.blobs, layout.base, BASE_KIND, 0)
+def _open_base(files: RowReader, layout: ShardLayout) -> OpenShard:
+    arrays, table, dimension = read_row_file(files, layout.base, BASE_KIND, 0)
     arrays.pop(SAMPLE_IDS_NAME, None)
     rows = ShardRows(files, [layout.base], dimension, RowTable.merge([table]), RowTable.merge([]))
     index = ExactIndex.from_arrays(arrays, source=rows, dimension=dimension)
@@ -133,14 +140,14 @@ def _open_base(files: RowFiles, layout: ShardLayout) -> OpenShard:
 
 
 def open_shard(
-    files: RowFiles, layout: ShardLayout, previous: OpenShard | None, thread_count: int = 1
+    files: RowReader, layout: ShardLayout, previous: OpenShard | None, thread_count: int = 1
 ) -> OpenShard:
     """If `previous` is a prefix of `layout`, read only the rest, and keep its residency."""
     if previous is None or not previous.layout.is_prefix_of(layout):
         previous = _open_base(files, layout)
     index, rows, digests = previous.index, previous.rows, layout.list_blobs()
     if deltas := [
-        read_row_file(files.blobs, digests[file_index], DELTA_KIND, file_index)
+        read_row_file(files, digests[file_index], DELTA_KIND, file_index)
         for file_index in range(len(rows.digests), len(digests))
     ]:
         table = RowTable.merge([rows.deltas, *(delta[1] for delta in deltas)])

@@ -29,7 +29,10 @@ while [ "$version" = null ]; do
     version=$(printf %s "$record" | jq .version)
 done
 
-# A real station stores the highest version that it has seen, and always sends it as min_version.
+# Parts are scored on `stable`, which may be below the contribution's version. A real station
+# stores the highest version that it has scored on, and always sends that as min_version.
+stable=$(send_request "$part_type_url/channels/stable")
+floor=$(printf %s "$stable" | jq .version)
 result=$(send_request --data-binary "@$part_file" \
-    "$part_type_url/scores?format=json&min_version=$version")
+    "$part_type_url/scores?format=json&channel=stable&min_version=$floor")
 printf %s "$result" | jq --compact-output '{version, score: (.distances | max)}'

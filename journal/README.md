@@ -65,6 +65,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 ## Removals and review
 
+- [Channels](channels.md)
 - [The removal guard](removal-guard.md)
 - [A removal whose list of rows does not arrive](missing-lists-in-outages.md)
 - [One grow-only set of removals](removal-set.md)

@@ -62,6 +62,17 @@ def test_without_a_policy_or_a_defect_stable_is_the_head(line):
         assert channel.digest == line.get_head().digest
 
 
+def test_a_floor_of_stable_can_be_carried_to_a_new_client(cluster, line):
+    name, first = line.part_type, start_manual_line(line)
+    line.publish_vectors(line.sample_patches(9))
+    floors = {channel: line.client.get_floor(name, channel) for channel in ("stable", "latest")}
+    with cluster.create_client() as client:
+        for channel, floor in floors.items():
+            client.raise_floor(name, *floor, channel)
+        assert {channel: client.get_floor(name, channel) for channel in floors} == floors
+        assert client.score_patches(name, line.sample_patches(9), channel="stable").version == first
+
+
 def test_a_client_has_one_floor_for_each_channel(line):
     client, name, patches = line.client, line.part_type, line.sample_patches(9, offset=2)
     first = start_manual_line(line)

@@ -177,10 +177,17 @@ class ScoringCalls(BaseCalls):
         return self._get_scorer(part_type).get_floor(validate_channel(channel))
 
     async def raise_floor(
-        self, part_type: str, version: int, digest: str, *, is_stored: bool = False
+        self,
+        part_type: str,
+        version: int,
+        digest: str,
+        channel: ChannelName = "latest",
+        *,
+        is_stored: bool = False,
     ) -> None:
-        """Raise that of `latest`. `is_stored` marks one from a disk: no lower head confirms it."""
-        self._get_scorer(part_type).raise_floor(int(version), digest, is_stored=is_stored)
+        """`is_stored` marks a floor from a disk: no lower head confirms it."""
+        scorer = self._get_scorer(part_type)
+        scorer.raise_floor(int(version), digest, validate_channel(channel), is_stored=is_stored)
 
     async def discard_floor(self, part_type: str, version: int, digest: str) -> None:
         """Undo `raise_floor` with another cluster's `version` and `digest`. Other floors stay."""

@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Iterator
+from typing import Any
 
 import numpy as np
 
@@ -35,13 +36,11 @@ class _InterruptedClient(RecordingClient):
 
     interruption: Callable[[], None] | None = None
 
-    def raise_floor(
-        self, part_type: str, version: int, digest: str, *, is_stored: bool = False
-    ) -> None:
+    def raise_floor(self, *arguments: Any, **options: Any) -> None:
         interruption, self.interruption = self.interruption, None
         if interruption is not None:
             interruption()
-        super().raise_floor(part_type, version, digest, is_stored=is_stored)
+        super().raise_floor(*arguments, **options)
 
 
 def _sync_until_sent(client: RecordingClient, station: Station) -> list[Receipt]:

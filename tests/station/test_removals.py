@@ -264,7 +264,7 @@ def test_retraction_of_unscored_rows_quarantines_their_copy(line, monkeypatch, d
     def fail_request(*_, **__):
         raise errors.UnavailableError("no node answered")
 
-    def score_on_floor(bank, patches, version=None, excluded_ids=None):
+    def score_on_floor(bank, patches, version=None, excluded_ids=None, distance_floor=None):
         version = version or line.client.get_floor(line.part_type)[0]
         return bank.score_patches(
             patches, version=version, excluded_ids=excluded_ids, priority="background"

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import dataclasses
 from typing import Any
 
 import numpy as np
@@ -13,6 +12,7 @@ from refbank.protocol.identity import ClusterIdentity, classify_cluster
 from refbank.protocol.manifests import Manifest
 from refbank.station.contributions.redundant_patches import (
     NOVEL_DISTANCE,
+    choose_distance_floor,
     compute_fallback_distances,
 )
 from refbank.station.contributions.reference_set import ReferenceSet, Segment
@@ -21,8 +21,6 @@ from refbank.station.part_type_client import REQUEST_PATCH_COUNT, PartTypeClient
 from refbank.vectors import VectorIds, Vectors
 
 _COMMIT_PATCH_COUNT = 8 * REQUEST_PATCH_COUNT
-# In filter thresholds. A farther patch is scored again before a rising threshold covers it.
-_NEAR_DISTANCE = 1.1
 
 
 def invalidate_covers(
@@ -91,20 +89,20 @@ def uncover_reapproved_patches(
 
 
 def _find_nearest_rows(
-    bank: PartTypeClient, patches: Vectors, threshold: float
+    bank: PartTypeClient, patches: Vectors, threshold: float, measures_risks: bool
 ) -> dict[str, NDArray[Any]]:
-    """Return the coverage fields of `patches`. Only a patch at risk gets further rows."""
+    """Return the coverage fields of `patches`. Only a covered patch gets further rows."""
     first = bank.score_background_patches(patches)
-    fallback_distances, second_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
-    is_near = first.distances < _NEAR_DISTANCE * threshold
-    if is_near.any():
-        second = bank.score_background_patches(
-            patches[is_near], first.version, first.vector_ids[is_near]
-        )
-        excluded_ids = np.column_stack([first.vector_ids[is_near], second.vector_ids])
-        third = bank.score_background_patches(patches[is_near], first.version, excluded_ids)
-        second_ids[is_near] = second.vector_ids
-        fallback_distances[is_near] = compute_fallback_distances(
+    fallback_distances, second_ids = np.full(len(patches), np.nan), np.full(len(patches), -1)
+    is_covered = first.distances <= threshold
+    if measures_risks and threshold > 0 and is_covered.any():
+        covered, first_ids = patches[is_covered], first.vector_ids[is_covered]
+        floor = choose_distance_floor(threshold, 1 - len(covered) / len(patches))
+        second = bank.score_background_patches(covered, first.version, first_ids, floor)
+        excluded_ids = np.column_stack([first_ids, second.vector_ids])
+        third = bank.score_background_patches(covered, first.version, excluded_ids, floor)
+        second_ids[is_covered] = second.vector_ids
+        fallback_distances[is_covered] = compute_fallback_distances(
             second.distances, third.distances, threshold
         )
     return {
@@ -122,12 +120,13 @@ def _score_group(
     bank: PartTypeClient,
     head: Manifest,
     group: list[tuple[Segment, NDArray[np.intp], Vectors]],
+    measures_risks: bool,
 ) -> None:
     patches = np.concatenate([vectors for _, _, vectors in group])
-    starts = range(0, len(patches), REQUEST_PATCH_COUNT)
+    threshold = database.read_properties().filter_threshold
     results = [
-        _find_nearest_rows(bank, patches[i : i + REQUEST_PATCH_COUNT], head.filter_threshold)
-        for i in starts
+        _find_nearest_rows(bank, patches[i : i + REQUEST_PATCH_COUNT], threshold, measures_risks)
+        for i in range(0, len(patches), REQUEST_PATCH_COUNT)
     ]
     fields = {name: np.concatenate([result[name] for result in results]) for name in results[0]}
     newest_version = bank.client.get_floor(bank.part_type)
@@ -148,30 +147,29 @@ def score_uncovered(
     bank: PartTypeClient,
     head: Manifest,
     array_ids: list[int],
-    has_removed_rows: bool,
+    measures_risks: bool,
 ) -> None:
-    """Score the patches with no known row within the threshold, on `head` or a later version.
+    """Score the patches that `Segment.find_due` selects, on `head` or a later version.
 
     A later version is as good, because the next `invalidate_covers` sees every removal after
     `head`. Progress is durable, so an interrupted call is not repeated from the start.
     """
     bank.client.raise_floor(bank.part_type, head.version, head.digest)
-    bank = dataclasses.replace(bank, ignores_removed_rows=has_removed_rows)
     threshold = database.read_properties().filter_threshold
     group: list[tuple[Segment, NDArray[np.intp], Vectors]] = []
     patch_count = 0
     for segment in reference_set.read_segments(array_ids):
-        is_current = segment.scored_version == head.version
-        row_indices = segment.find_withheld(
-            float(np.finfo(np.float32).max) if is_current else threshold
-        )
+        if segment.scored_version == head.version:
+            row_indices = segment.find_withheld(float(np.finfo(np.float32).max))
+        else:
+            row_indices = segment.find_due(threshold, measures_risks)
         if len(row_indices) == 0:
             continue
         if (vectors := reference_set.read_patches(segment.array_id, row_indices)) is not None:
             group.append((segment, row_indices, vectors))
             patch_count += len(vectors)
         if patch_count >= _COMMIT_PATCH_COUNT:
-            _score_group(database, reference_set, bank, head, group)
+            _score_group(database, reference_set, bank, head, group, measures_risks)
             group, patch_count = [], 0
     if group:
-        _score_group(database, reference_set, bank, head, group)
+        _score_group(database, reference_set, bank, head, group, measures_risks)

@@ -28,10 +28,19 @@ REDUNDANT_PER_REQUIRED_PATCH = 2.5
 # which was approved by mistake stays in one contribution.
 NOVEL_DISTANCE = 1.5
 _MAX_RISK = 1.25
+_MIN_ASSUMED_SHARE = 0.1
 _DOUBLE_EVICTION_WEIGHT = 0.02
 _MIN_DISTANCE = 0.2  # The evicted row stays covered, so a patch this near it almost does too.
 _RISK_PER_DISTANCE = 0.6  # 1 in the worst case, when the patch and the two rows are collinear
 _SAFE_GAP = 1.1  # Only closest pairs lose a row, so the next version keeps one this isolated.
+
+
+def choose_distance_floor(threshold: float, uncovered_share: float) -> float:
+    """Return the distance below which a second or third row need not be the nearest one.
+
+    `uncovered_share` is that of some patches, whereas the sync's own decides what is a risk.
+    """
+    return max(_MAX_RISK - max(uncovered_share, _MIN_ASSUMED_SHARE), 0.0) * threshold
 
 
 def compute_fallback_distances(

@@ -63,13 +63,21 @@ class Segment:
     batch_id: int
     scored_version: int  # the distances above the filter threshold are at least this recent
     # For each patch: the `distance` to the bank row `vector_id` (infinity and -1 if no row is
-    # known), the second nearest row, `compute_fallback_distances` and its `state`.
+    # known), a second row, `compute_fallback_distances` (NaN if not measured) and its `state`.
     coverage: NDArray[np.void]
 
     def find_withheld(self, above_distance: float = -1.0) -> NDArray[np.intp]:
         """Return the indices of the withheld patches with no known row within the distance."""
         is_withheld = self.coverage["state"] == PatchState.WITHHELD
         return np.flatnonzero(is_withheld & (self.coverage["distance"] > above_distance))
+
+    def find_due(self, threshold: float, measures_risks: bool) -> NDArray[np.intp]:
+        """Like `find_withheld`. With `measures_risks`, add those without a fallback distance."""
+        coverage = self.coverage
+        is_due = coverage["distance"] > threshold
+        if measures_risks and threshold > 0:
+            is_due |= np.isnan(coverage["fallback_distance"]) & ~coverage["is_novel"]
+        return np.flatnonzero(is_due & (coverage["state"] == PatchState.WITHHELD))
 
 
 class ReferenceSet:

@@ -2,11 +2,11 @@
 
 from __future__ import annotations
 
+import dataclasses
 import functools
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
 
 from refbank.errors import (
     ConflictError,
@@ -48,7 +48,7 @@ _MIN_BUDGET_SHARE = 1 / 16
 logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class SyncLimits:
     budgets: Budgets
     thread_count: int
@@ -155,7 +155,7 @@ class Synchronizer:
         if self.last_error is None and head is not None and head.row_count > 0:
             with self._record_errors():
                 with suppress(NotFoundError):  # A retraction has emptied the bank since `head`.
-                    self._score_uncovered(bank, head, array_ids)
+                    self._score_uncovered(bank, head, working_set)
                 removed_ids = delivery.ledger.list_pending_removals(head.version)
                 uncover_reapproved_patches(reference_set, array_ids, removed_ids)
         # An overloaded cluster would only get more work from an unfiltered summary.
@@ -163,7 +163,7 @@ class Synchronizer:
             return 0
         if is_offline := self.last_error is not None:
             if manifest := get_local_manifest():
-                self._filter_offline(bank, manifest, array_ids)
+                self._filter_offline(bank, manifest, working_set)
             if delivery.list_removed_digests():
                 new_ids = reference_set.list_unsummarized_array_ids()
                 uncover_reapproved_patches(reference_set, new_ids, None)
@@ -213,7 +213,7 @@ class Synchronizer:
         return delivery.withdrawals.withdraw_batch(batch_id)
 
     def _filter_offline(
-        self, bank: PartTypeClient, manifest: Manifest, array_ids: list[int]
+        self, bank: PartTypeClient, manifest: Manifest, working_set: WorkingSet
     ) -> None:
         """Score on the replica. The next recheck sees every removal after `checked_version`."""
         properties = self._database.read_properties()
@@ -222,12 +222,20 @@ class Synchronizer:
         is_current = manifest.version >= max(properties.checked_version, floor_version)
         if is_own and is_current and properties.filter_threshold > 0 and manifest.row_count > 0:
             with suppress(UnavailableError, NotFoundError):
-                self._score_uncovered(bank, manifest, array_ids)
+                self._score_uncovered(bank, manifest, working_set)
 
-    def _score_uncovered(self, bank: PartTypeClient, head: Manifest, array_ids: list[int]) -> None:
+    def _score_uncovered(
+        self, bank: PartTypeClient, head: Manifest, working_set: WorkingSet
+    ) -> None:
         has_removed_rows = self._get_removed_ids(head.version) is not None
-        due_ids = self._summarizer.exclude_held(array_ids)
-        score_uncovered(self._database, self._reference_set, bank, head, due_ids, has_removed_rows)
+        score_uncovered(
+            self._database,
+            self._reference_set,
+            dataclasses.replace(bank, ignores_removed_rows=has_removed_rows),
+            head,
+            self._summarizer.exclude_held(working_set.array_ids),
+            working_set.measures_risks,
+        )
 
     def _refill_budget(self, hourly_count: int, now: float) -> int:
         """Return the number of vectors that this sync may select."""

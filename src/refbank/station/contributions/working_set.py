@@ -1,6 +1,6 @@
 """Chooses the segments that one sync scores and summarizes, so that a backlog does not slow it.
 
-A segment is due if it has a withheld patch without a known row within the filter threshold.
+A segment is due if it has a patch that `Segment.find_due` selects.
 journal/station-backlog.md has the measurements behind the constants.
 """
 
@@ -24,6 +24,8 @@ class WorkingSet:
     array_ids: list[int]
     # The largest residual radius of the segments that are left to later syncs; None if none is.
     deferred_radius: float | None = None
+    # False while waiting patches fill the budget, which leaves none for redundant patches.
+    measures_risks: bool = True
 
 
 @dataclass(frozen=True, order=True)
@@ -47,8 +49,10 @@ def choose_working_set(
     removal or a restore, is never deferred. Without new patches, only waiting ones are.
     """
     summaries, new_count, due_segments = reference_set.read_summaries(), 0, []
+    measures_risks = sum(count for count, _ in summaries.values()) < available_count
     for segment in reference_set.read_segments(array_ids):
-        due_count, version = len(segment.find_withheld(threshold)), segment.scored_version
+        due_count = len(segment.find_due(threshold, measures_risks))
+        version = segment.scored_version
         if (summary := summaries.get(segment.array_id)) is None:
             new_count += due_count
         elif due_count and version != UNSCORED_VERSION:
@@ -68,4 +72,5 @@ def choose_working_set(
     return WorkingSet(
         [array_id for array_id in array_ids if array_id not in deferred_radii],
         max(deferred_radii.values(), default=None),
+        measures_risks,
     )

@@ -126,7 +126,10 @@ class Candidates:
 
     def cover_with(self, points: Vectors) -> None:
         """Lower the distances of the uncovered candidates to those to the kept `points`."""
-        if len(uncovered := self.find_uncovered()) == 0:
+        self._lower_distances(self.find_uncovered(), points)
+
+    def _lower_distances(self, uncovered: Indices, points: Vectors) -> None:
+        if len(uncovered) == 0 or len(points) == 0:
             return
         chunk_size = _SEARCH_BYTES // (4 * self._dimension)
         with _use_low_priority_threads(self._thread_count):
@@ -143,39 +146,53 @@ class Candidates:
 
     def _choose_pool(self, uncovered: Indices, pool_size: int) -> Indices:
         """Return the farthest candidates and an even sample, which keeps every mode in view."""
+        if len(uncovered) <= pool_size:
+            return uncovered
         half_size = pool_size // 2
         farthest = np.argpartition(self._distances[uncovered], -half_size)[-half_size:]
         sample = np.linspace(0, len(uncovered) - 1, half_size).astype(np.intp)
         return uncovered[np.union1d(farthest, sample)]
 
-    def _select_from_pool(self, pool: Indices, max_count: int) -> Vectors:
-        """Return the selected vectors. The pool's memory is free again afterwards."""
+    def _select_from_pool(
+        self, pool: Indices, min_count: int, max_count: int, radius: float
+    ) -> Vectors:
+        """Select beyond `radius`, and beyond the threshold until `min_count` are selected.
+
+        Return the selected vectors. The pool's memory is free again afterwards.
+        """
         with _use_low_priority_threads(self._thread_count):
             indices, vectors = self._read_vectors(pool)
-            distances, threshold = self._distances[indices], self._threshold
-            result = extend_greedy(
-                vectors, distances, max_count, threshold, thread_count=self._thread_count
-            )
-        self._distances[indices] = result.distances
-        self._selected = np.concatenate([self._selected, indices[result.selected_indices]])
-        return vectors[result.selected_indices]
+            distances, selected = self._distances[indices], np.empty(0, np.intp)
+            for count, threshold in (max_count, radius), (min_count, self._threshold):
+                if len(selected) < count and (distances > threshold).any():
+                    count -= len(selected)
+                    result = extend_greedy(
+                        vectors, distances, count, threshold, thread_count=self._thread_count
+                    )
+                    distances = result.distances
+                    selected = np.concatenate([selected, result.selected_indices])
+        self._distances[indices] = distances
+        self._selected = np.concatenate([self._selected, indices[selected]])
+        return vectors[selected]
 
     def select_farthest(self, max_count: int) -> tuple[Vectors, PatchOrigins]:
         """Select until all candidates are covered or `max_count` are selected.
 
         Return their vectors and origins. The order is exactly farthest-first if the uncovered
-        candidates fit in the pool. Otherwise each pass selects from a pool, then updates all.
+        candidates fit in the pool. Otherwise each pass selects from a pool, for at least as long
+        as its order is exact, and then updates the others.
         """
         pool_size = choose_pool_size(self._dimension, read_available_memory_bytes())
         selections = [np.empty((0, self._dimension), np.float32)]
-        while len(self._selected) < max_count and len(pool := self.find_uncovered()):
-            count, is_complete = max_count - len(self._selected), len(pool) <= pool_size
-            if not is_complete:
-                pool = self._choose_pool(pool, pool_size)
-                count = min(count, pool_size // _POOL_ROWS_PER_SELECTION)
-            selections.append(self._select_from_pool(pool, count))
-            if not is_complete and len(selections[-1]):
-                self.cover_with(selections[-1])
+        while (count := max_count - len(self._selected)) and len(
+            uncovered := self.find_uncovered()
+        ):
+            pool = self._choose_pool(uncovered, pool_size)
+            others = np.setdiff1d(uncovered, pool, assume_unique=True)
+            radius = float(self._distances[others].max(initial=self._threshold))
+            min_count = min(count, pool_size // _POOL_ROWS_PER_SELECTION)
+            selections.append(self._select_from_pool(pool, min_count, count, radius))
+            self._lower_distances(others, selections[-1])
         segment_indices = np.searchsorted(self._starts, self._selected, "right") - 1
         origins = create_patch_origins(0, self._selected)
         for index in np.unique(segment_indices):

@@ -37,7 +37,9 @@ PARAMETER_DESCRIPTIONS = {
     "top_count": "Compute only this many of the largest distances. The outcome is the same.",
     "above_threshold_only": "Compute only the distances above the threshold. The outcome is the "
     "same, and a part that passes has the score null.",
-    "include_distances": "Return distances and vector_ids, which are otherwise null.",
+    "exact_above_share": "Compute exactly only the score and the distances above this share of the "
+    "threshold, such as 0.7. is_upper_bound flags the others. The outcome is the same.",
+    "include_distances": "Return distances, vector_ids and is_upper_bound; otherwise null.",
     "include_heat_map": "For an image, return heat_map: a PNG with the distances laid over it.",
 }
 PART_TYPE_PARAMETER = {

@@ -74,7 +74,7 @@ def test_nothing_passes_until_the_named_contribution_is_retracted(scene, line, s
     receipt = scene.submit_vectors(station, scene.defect)
     station.close()
     with scene.open_station() as reopened:
-        for options in ({}, {"above_threshold_only": True}):
+        for options in ({}, {"above_threshold_only": True}, {"exact_above_share": 0.7}):
             verdict = reopened.inspect_part(scene.normal, **options)
             assert (verdict.outcome, verdict.version) == ("not_inspected", 3)
         assert "scratch-17" in verdict.reason

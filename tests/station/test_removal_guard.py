@@ -129,6 +129,11 @@ def test_an_unmerged_removal_stops_its_defect_in_every_mode(line, scoring, kind,
                 wait_until(
                     lambda m=mode: station.inspect_part(line.good_part, **m).outcome == "pass"
                 )
+            for share in 0.01, 1.0:  # With 1.0, even the defect's patch has only an upper bound.
+                verdict = station.inspect_part(line.defect, exact_above_share=share)
+                assert verdict.reason.startswith(REFUSAL_PREFIX)
+                verdict = station.inspect_part(line.good_part, exact_above_share=share)
+                assert verdict.outcome == "pass"
             # Its distances are those of the version, whose nearest row is the removed one.
             assert station.inspect_part(line.good_part).distances[1] == 0
         wait_until(lambda: station.inspect_part(line.defect).outcome == "fail")

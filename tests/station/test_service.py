@@ -157,10 +157,13 @@ def test_verdicts_are_exact_in_each_encoding(calibrated_service, line, encode_np
     assert call("/v1/inspect", encode_npy(part))["distances"] is None
     sparse = call("/v1/inspect", encode_npy(part), top_count=1, include_distances="true")
     assert sparse["distances"].count(None) == 19
+    bounded = call("/v1/inspect", encode_npy(part), exact_above_share=1, include_distances="true")
+    assert bounded["is_upper_bound"] == [d <= bounded["threshold"] for d in expected]
+    assert bounded["score"] == verdict["score"]
     records = call("/v1/verdicts", part_id="A 1/ü")
     assert [record["worst_patch_index"] for record in records] == [7, 7, 7]
     metrics = call("/metrics").decode()
-    assert 'refbank_line_verdicts_total{outcome="fail"} 5.0' in metrics
+    assert 'refbank_line_verdicts_total{outcome="fail"} 6.0' in metrics
     assert "refbank_line_floor_version 1.0" in metrics
 
     for body, query, reason in (

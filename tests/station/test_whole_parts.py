@@ -108,7 +108,9 @@ def test_no_part_passes_on_an_earlier_releases_outliers(line, station, monkeypat
         assert reopened.inspect_part(create_blank_part(line)).outcome == "not_inspected"
 
 
-@pytest.mark.parametrize("options", [{}, {"top_count": 1}, {"above_threshold_only": True}])
+@pytest.mark.parametrize(
+    "options", [{}, {"top_count": 1}, {"above_threshold_only": True}, {"exact_above_share": 0.7}]
+)
 def test_a_part_unlike_the_calibration_parts_can_fail_but_never_passes(line, station, options):
     one_sided = line.sample_patches(PATCH_COUNT)
     one_sided[:, 0] **= 2

@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import numpy as np
+from msgspec import Meta
 from numpy.typing import NDArray
 
 from refbank.protocol.channels import ChannelName
@@ -13,6 +14,8 @@ from refbank.search import Residency
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.replica.status import ScoringPath
 from refbank.vectors import VectorIds
+
+Flags = Annotated[NDArray[np.bool_], Meta(extra_json_schema={"items": {"type": "boolean"}})]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -38,6 +41,8 @@ class Verdict:
     calibration_version: int | None = None
     distances: NDArray[np.floating[Any]] | None = None  # float32, one for each patch
     vector_ids: VectorIds | None = None
+    # With `exact_above_share`: the distances that only bound the exact ones. `score` is exact.
+    is_upper_bound: Flags | None = None
     # `threshold` is capped, so normal parts may fail too often until `calibrate_threshold`.
     needs_recalibration: bool = False
     scoring: ScoringPath | None = None  # where the search ran

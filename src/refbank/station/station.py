@@ -40,6 +40,7 @@ from refbank.station.components import Components
 from refbank.station.image_input import locate_defect
 from refbank.station.inspection import calibration_export
 from refbank.station.inspection.readiness import wait_until_ready
+from refbank.station.inspection.search_modes import SearchMode
 from refbank.station.options import (
     StationOptions,
     resolve_thread_count,
@@ -445,6 +446,7 @@ class Station:
         part_id: str | None = None,
         top_count: int | None = None,
         above_threshold_only: bool = False,
+        exact_above_share: float | None = None,
         include_heat_map: bool = False,
         timeout_seconds: float = INSPECTION_TIMEOUT_SECONDS,
     ) -> Verdict:
@@ -453,6 +455,8 @@ class Station:
         With `top_count`, only that many of the largest distances are computed and the others
         are NaN. The score and the outcome are the same. With `above_threshold_only`, only the
         distances above the threshold are computed, so a part that passes has the score None.
+        With `exact_above_share`, such as 0.7, the score and the distances above that share of the
+        threshold are exact, and `is_upper_bound` flags the others.
         For an image, `include_heat_map` lays the distances over it.
         The verdict is stored in the audit trail, under `part_id`.
         """
@@ -461,6 +465,7 @@ class Station:
         try:
             self._check_open()
             valid_part_id = validate_part_id(part_id)
+            mode = SearchMode(top_count, above_threshold_only, exact_above_share)
             deadline = time.monotonic() + validate_timeout(timeout_seconds)
             patches, image = components.images.convert_part(patches, timeout_seconds)
             if image is not None:
@@ -468,7 +473,7 @@ class Station:
             part = convert_to_part(patches, "patches")
             with quote_shape(part.shape, "patches"):
                 verdict = components.inspector.inspect_part(
-                    part, top_count, above_threshold_only, validate_timeout(timeout_seconds)
+                    part, mode, validate_timeout(timeout_seconds)
                 )
             verdict = components.monitor.check_part(part, verdict)
             if image is not None:
@@ -504,7 +509,7 @@ class Station:
         patches, _ = components.images.convert_part(patches, timeout_seconds)
         part = convert_to_part(patches, "patches")
         with quote_shape(part.shape, "patches"):
-            verdict = components.inspector.inspect_part(part, None, False, timeout_seconds)
+            verdict = components.inspector.inspect_part(part, SearchMode(), timeout_seconds)
         rows = convert_to_rows(part, name="patches")
         components.known_defects.add_defect(defect_id, rows, verdict)
 

@@ -50,7 +50,10 @@ def create_record(
 ) -> VerdictRecord:
     distances, index, vector_id = verdict.distances, None, None
     if distances is not None and verdict.vector_ids is not None and verdict.score is not None:
-        index = int(np.argmax(distances == verdict.score))
+        is_worst = distances == verdict.score
+        if verdict.is_upper_bound is not None:
+            is_worst &= ~verdict.is_upper_bound
+        index = int(np.argmax(is_worst))
         vector_id = int(verdict.vector_ids[index])
     return VerdictRecord(
         part_id=part_id,

@@ -31,6 +31,7 @@ from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, Openi
 from refbank.station.inspection.removal_guard import check_removed_rows
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
+from refbank.station.inspection.search_modes import SearchMode, score_part
 from refbank.station.inspection.unlisted_retractions import check_unlisted_retraction
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ScoringPath
@@ -40,27 +41,6 @@ from refbank.system.clock import read_uptime_seconds
 # How long a new version waits for the station to store its retractions.
 _VERDICT_ADOPTION_SECONDS, _REPLICA_ADOPTION_SECONDS = 0.25, 1.0
 _BATCH_HINT = ", unless normal_parts held batches of parts; then calibrate on single parts"
-
-
-def _score_above_threshold(
-    bank: PartTypeClient,
-    part: NDArray[Any],
-    top_count: int | None,
-    threshold: Threshold,
-    options: CallOptions,
-) -> ScoreResult:
-    """Keep the distances above the threshold of the result's version, which is not known before.
-
-    The lowest recent threshold stands in for it. If that was too high, the search is repeated.
-    """
-    assumed = min([threshold.calibration.threshold, *threshold.bounds.values()])
-    result = bank.limit_timeout(options).score_patches(part, top_count=top_count, threshold=assumed)
-    value = threshold.compute_value(bank.limit_timeout(options), result.version)
-    if value < assumed:
-        return bank.limit_timeout(options).score_patches(
-            part, version=result.version, top_count=top_count, threshold=value
-        )
-    return result.finalize(None, value)
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)
@@ -80,21 +60,13 @@ class Inspector:
     request_report: Callable[[], None]
     max_seconds_since_confirmation: float | None = None
 
-    def inspect_part(
-        self,
-        part: NDArray[Any],
-        top_count: int | None,
-        above_threshold_only: bool,
-        timeout_seconds: float,
-    ) -> Verdict:
+    def inspect_part(self, part: NDArray[Any], mode: SearchMode, timeout_seconds: float) -> Verdict:
         def judge_on_path(
             path: ScoringPath, scorer: BankScorer[ScoreResult], options: CallOptions
         ) -> Verdict:
             bank = dataclasses.replace(self.bank, scorer=scorer)
             while True:
-                judgment = self._judge_part(
-                    path, bank, part, top_count, above_threshold_only, options
-                )
+                judgment = self._judge_part(path, bank, part, mode, options)
                 if judgment is None:
                     continue
                 verdict, result = judgment
@@ -144,8 +116,7 @@ class Inspector:
         path: ScoringPath,
         bank: PartTypeClient,
         part: NDArray[Any],
-        top_count: int | None,
-        above_threshold_only: bool,
+        mode: SearchMode,
         options: CallOptions,
     ) -> tuple[Verdict, ScoreResult] | None:
         """Return None if the threshold became outdated in the meantime."""
@@ -153,12 +124,7 @@ class Inspector:
             # A restore makes the replica unusable.
             self.binding.check_identity(observed, options.timeout_seconds)
         threshold = self.calibrator.threshold  # read once, since a recalibration replaces it
-        if above_threshold_only and threshold is not None:
-            result = _score_above_threshold(bank, part, top_count, threshold, options)
-        else:
-            result = bank.limit_timeout(options).score_patches(part, top_count=top_count)
-            if np.isnan(result.distances).all():  # Only the threshold mode reads that as a pass.
-                raise UnavailableError(f"version={result.version} was answered without a distance")
+        result, is_upper_bound = score_part(bank, part, mode, threshold, options)
         if path == "cluster":
             self.binding.check_identity(bank.client.get_cluster_identity(), options.timeout_seconds)
             wait_seconds = min(_VERDICT_ADOPTION_SECONDS, (options.timeout_seconds or 0.0) / 2)
@@ -175,6 +141,7 @@ class Inspector:
             version=result.version,
             distances=result.distances,
             vector_ids=result.vector_ids,
+            is_upper_bound=is_upper_bound,
             scoring=path,
             seconds_since_confirmation=self._measure_confirmation_age(path, result),
         )

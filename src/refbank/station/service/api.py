@@ -101,7 +101,7 @@ class StationApi:
         self.metrics.record_verdict(verdict, time.perf_counter() - started_at)
         if query.include_distances:
             return verdict
-        return dataclasses.replace(verdict, distances=None, vector_ids=None)
+        return dataclasses.replace(verdict, distances=None, vector_ids=None, is_upper_bound=None)
 
     async def list_verdicts(
         self, _: web.Request, query: messages.AuditQuery

@@ -31,6 +31,7 @@ class InspectionQuery(ArrayQuery, frozen=True, kw_only=True):
     part_id: str | None = None
     top_count: int | None = None
     above_threshold_only: bool = False
+    exact_above_share: float | None = None
     include_distances: bool = False
     include_heat_map: bool = False
     timeout_seconds: Timeout = INSPECTION_TIMEOUT_SECONDS

@@ -318,18 +318,34 @@ class Database:
         statement = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return int(self.run_query(statement)[0][0])
 
+    # A statement copies a blob while it holds the GIL, which stalls verdicts. `blobopen` does not.
+
     def write_vectors(self, vectors: Vectors) -> int:
-        return self.insert_row(
-            "arrays", None, compute_vectors_digest(vectors), vectors.data.cast("B")
-        )
+        def write_blob() -> None:
+            with self._connection.blobopen("arrays", "data", array_id) as blob:
+                blob.write(vectors.data.cast("B"))
+
+        statement = "INSERT INTO arrays VALUES (NULL, ?, zeroblob(?))"
+        digest = compute_vectors_digest(vectors)
+        with self.open_transaction():
+            self.run_query(statement, digest, vectors.nbytes)
+            array_id = int(self.run_query("SELECT last_insert_rowid()")[0][0])
+            run_sqlite_call(write_blob)
+        return array_id
 
     def read_vectors(self, array_id: int | None) -> Vectors | None:
         """Return None if the array is deleted or corrupt: a flipped bit would be an outlier."""
-        rows = self.run_query("SELECT digest, data FROM arrays WHERE array_id = ?", array_id)
-        if not rows:
-            return None
-        digest, data = rows[0]
-        if blake3(data).hexdigest() != digest:
+
+        def read_blob(row_id: int) -> bytes:
+            with self._connection.blobopen("arrays", "data", row_id, readonly=True) as blob:
+                return blob.read()
+
+        with self._lock, self._translate_errors():
+            rows = self.run_query("SELECT digest FROM arrays WHERE array_id = ?", array_id)
+            if array_id is None or not rows:
+                return None
+            data = run_sqlite_call(read_blob, array_id)
+        if blake3(data).hexdigest() != rows[0][0]:
             logger.error("array_id=%d in %s is corrupt and is ignored", array_id, self._path)
             return None
         return np.frombuffer(data, np.float32).reshape(-1, self.read_properties().dimension or 1)

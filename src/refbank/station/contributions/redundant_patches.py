@@ -7,8 +7,6 @@ whose distances are multiples of the filter threshold.
 
 from __future__ import annotations
 
-import heapq
-import itertools
 from collections.abc import Iterable, Iterator
 from typing import Any
 
@@ -33,6 +31,9 @@ _DOUBLE_EVICTION_WEIGHT = 0.02
 _MIN_DISTANCE = 0.2  # The evicted row stays covered, so a patch this near it almost does too.
 _RISK_PER_DISTANCE = 0.6  # 1 in the worst case, when the patch and the two rows are collinear
 _SAFE_GAP = 1.1  # Only closest pairs lose a row, so the next version keeps one this isolated.
+_RISK_DTYPE = np.dtype(
+    [("risk", np.float32), ("row_index", np.int32), ("array_id", np.int64), ("batch_id", np.int64)]
+)
 
 
 def choose_distance_floor(threshold: float, uncovered_share: float) -> float:
@@ -60,20 +61,18 @@ def compute_fallback_distances(
     return distances
 
 
-def _list_risks(
-    segment: Segment, threshold: float, min_risk: float
-) -> Iterator[tuple[float, int, int, int]]:
-    """Yield (distance after an eviction, array ID, batch ID, row index) above `min_risk`."""
+def _list_risks(segment: Segment, threshold: float, min_risk: float) -> NDArray[np.void]:
+    """Return the patches whose distance after an eviction is above `min_risk`."""
     row_indices = segment.find_withheld(_MIN_DISTANCE * threshold)
     coverage = segment.coverage[row_indices]
     distances, fallback_distances = coverage["distance"], coverage["fallback_distance"]
     risks = np.minimum(fallback_distances, threshold + _RISK_PER_DISTANCE * distances)
     is_at_risk = (risks > min_risk) & (distances <= threshold) & ~coverage["is_novel"]
     is_at_risk &= fallback_distances < distances + _SAFE_GAP * threshold
-    for risk, index in zip(
-        risks[is_at_risk].tolist(), row_indices[is_at_risk].tolist(), strict=True
-    ):
-        yield risk, segment.array_id, segment.batch_id, index
+    items = np.empty(np.count_nonzero(is_at_risk), _RISK_DTYPE)
+    items["risk"], items["row_index"] = risks[is_at_risk], row_indices[is_at_risk]
+    items["array_id"], items["batch_id"] = segment.array_id, segment.batch_id
+    return items
 
 
 def take_redundant_patches(
@@ -87,14 +86,18 @@ def take_redundant_patches(
 
     The larger the `uncovered_share` of the new patches, the more rows the next version evicts, and
     the likelier it is that a patch loses both of its rows. The accepted risk falls accordingly.
+    `segments` have ascending array IDs.
     """
     if max_count == 0:
         return
     min_risk = (_MAX_RISK - uncovered_share) * threshold
-    risks = (item for segment in segments for item in _list_risks(segment, threshold, min_risk))
-    selected = sorted(item[1:] for item in heapq.nlargest(max_count, risks))
-    for (array_id, batch_id), items in itertools.groupby(selected, lambda item: item[:2]):
-        row_indices = np.array([item[2] for item in items])
+    risks = [_list_risks(segment, threshold, min_risk) for segment in segments]
+    items = np.concatenate([np.empty(0, _RISK_DTYPE), *risks])
+    items = items[np.sort(np.argsort(items["risk"], kind="stable")[-max_count:])]
+    starts = np.unique(items["array_id"], return_index=True)[1]
+    for group in np.split(items, starts)[1:]:
+        array_id, batch_id = int(group["array_id"][0]), int(group["batch_id"][0])
+        row_indices = group["row_index"].astype(np.intp)
         if (vectors := reference_set.read_patches(array_id, row_indices)) is not None:
             reference_set.set_state(array_id, row_indices, PatchState.SENT)
             yield vectors, reference_set.find_origins(batch_id, array_id, row_indices)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,7 +10,8 @@ from numpy.typing import NDArray
 
 from refbank.coreset import extend_greedy
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.cpu.runtime.threads import map_in_threads, redirect_threads
+from refbank.search.cpu.runtime.threads import map_in_threads
+from refbank.station.contributions.background_threads import use_background_threads
 from refbank.station.contributions.reference_set import (
     PatchOrigins,
     PatchState,
@@ -19,9 +19,7 @@ from refbank.station.contributions.reference_set import (
     Segment,
     create_patch_origins,
 )
-from refbank.system.cores import lower_thread_priority
 from refbank.system.memory import read_available_memory_bytes
-from refbank.thread_pool import ThreadPool
 from refbank.vectors import Vectors
 
 POOL_BYTES = 128 * 2**20  # of the candidates that one greedy run sees, at least
@@ -41,16 +39,6 @@ def choose_pool_size(dimension: int, available_bytes: int) -> int:
     row_bytes = 4 * dimension
     limit_bytes = min(_MAX_POOL_BYTES, int(_MAX_POOL_MEMORY_SHARE * available_bytes))
     return max(POOL_BYTES // row_bytes, min(_WIDE_POOL_ROW_COUNT, limit_bytes // row_bytes))
-
-
-@contextmanager
-def _use_low_priority_threads(thread_count: int) -> Iterator[None]:
-    """Run the search's parallel work on threads that yield to live parts."""
-    with (
-        ThreadPool(thread_count, "refbank-summary", lower_thread_priority) as executor,
-        redirect_threads(executor.map),
-    ):
-        yield
 
 
 @dataclass(frozen=True)
@@ -132,7 +120,7 @@ class Candidates:
         if len(uncovered) == 0 or len(points) == 0:
             return
         chunk_size = _SEARCH_BYTES // (4 * self._dimension)
-        with _use_low_priority_threads(self._thread_count):
+        with use_background_threads(self._thread_count):
             index = ExactIndex.build(
                 points, thread_count=self._thread_count, expected_query_count=len(uncovered)
             )
@@ -160,7 +148,7 @@ class Candidates:
 
         Return the selected vectors. The pool's memory is free again afterwards.
         """
-        with _use_low_priority_threads(self._thread_count):
+        with use_background_threads(self._thread_count):
             indices, vectors = self._read_vectors(pool)
             distances, selected = self._distances[indices], np.empty(0, np.intp)
             for count, threshold in (max_count, radius), (min_count, self._threshold):

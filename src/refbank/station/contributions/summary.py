@@ -150,7 +150,8 @@ class Candidates:
         """
         with use_background_threads(self._thread_count):
             indices, vectors = self._read_vectors(pool)
-            distances, selected = self._distances[indices], np.empty(0, np.intp)
+            distances = self._distances[indices].astype(np.float64)
+            selected = np.empty(0, np.intp)
             for count, threshold in (max_count, radius), (min_count, self._threshold):
                 if len(selected) < count and (distances > threshold).any():
                     count -= len(selected)

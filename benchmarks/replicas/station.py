@@ -11,7 +11,9 @@ float32 rows, and excludes the page cache. The phases:
 3. updates: contributions arrive, far more often than hourly, through a compaction and a new router
    in 6% of growth. With --full-bank, each replaces 1.5% of the rows, for two compaction cycles;
 4. sync: another thread of the station approves and uploads an hour's patches, three times;
-5. outage: the node is paused, and the station keeps inspecting.
+5. outage: the node is paused, and the station keeps inspecting;
+6. modes: the options of inspect_part that skip distances take turns with the full search;
+7. service: `refbank station serve` replaces the station, and gets the parts by HTTP.
 
 At 2M rows it needs about 12 GB for the cluster's directory and 6 GB for the station's. Linux only.
 """
@@ -24,6 +26,9 @@ import multiprocessing
 import os
 import re
 import shutil
+import socket
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -37,6 +42,7 @@ import psutil
 from threadpoolctl import threadpool_limits
 
 from benchmarks.replicas.station_bank import PART_TYPE, TIMEOUT_SECONDS, Bank, create_workload
+from benchmarks.verdicts.service import ServiceCaller
 from refbank import Client, Station
 from refbank.banks.compaction import needs_compaction
 from refbank.banks.row_changes import read_row_changes
@@ -50,7 +56,13 @@ from refbank.testing import LocalCluster
 
 THREAD_COUNT = 4
 BUSY_CORE_SHARE = 0.2  # A part is "during an update" if the station used this much before it.
-PHASES = ("steady", "restart", "updates", "sync", "outage")
+PHASES = ("steady", "restart", "updates", "sync", "outage", "modes", "service")
+MODES = {
+    "all": {},
+    "above_70_percent": {"exact_above_share": 0.7},
+    "top": {"top_count": 1},
+    "threshold": {"above_threshold_only": True},
+}
 
 worker = SimpleNamespace(hour=0)  # the state of a worker process
 
@@ -82,6 +94,31 @@ def calibrate_station():
 
 def inspect_part(part):
     return worker.station.inspect_part(part)
+
+
+def compare_modes(part_count):
+    """Return the median and the p99 in milliseconds by mode."""
+    seconds = {name: [] for name in MODES}
+    for index in range(part_count):
+        part, outcomes = worker.workload.sample_part(5 * 10**9 + index), set()
+        for name, options in MODES.items():
+            started_at = time.perf_counter()
+            outcomes.add(worker.station.inspect_part(part, **options).outcome)
+            seconds[name].append(time.perf_counter() - started_at)
+        assert len(outcomes) == 1, outcomes
+    return {k: (1000 * np.quantile(v, [0.5, 0.99])).round(1).tolist() for k, v in seconds.items()}
+
+
+def run_line_on_service(port, token_path, part_count):
+    service = ServiceCaller(port, token_path)
+    service.send_request("GET", "/v1/ready?timeout_seconds=600")
+
+    def send_part(part):
+        path = "/v1/inspect?shape={},{}".format(*part.shape)
+        return SimpleNamespace(**service.send_request("POST", path, part.data.cast("B")))
+
+    run_line(send_part, 0, 10, time.monotonic())  # The replica loads its rows meanwhile.
+    return run_line(send_part, 6 * 10**9, part_count, time.monotonic() + 0.5)
 
 
 def load_bare_search(blob_directory, manifest):
@@ -123,7 +160,7 @@ def run_line_beside_syncs(stop_path):
     def run_syncs():
         try:
             for hour_parts in (parts[:72], parts[72:144], parts[144:]):
-                time.sleep(10.0)
+                time.sleep(5.0)
                 started_at, worker.hour = time.time(), worker.hour + 1
                 for part in hour_parts:
                     worker.station.confirm_batch(worker.station.add_approved_patches(part))
@@ -220,7 +257,7 @@ class Benchmark:
         # Reading the station's files would cache them outside its memory limit.
         bare = self.start_worker()
         bare.submit(load_bare_search, self.blob_directory, self.head).result()
-        for index in range(3):
+        for index in range(self.options.run_count):
             arguments = 10**7 * (index + 1), self.options.part_count
             read_bytes = self.process.io_counters().read_bytes
             started_at = time.monotonic() + 0.5
@@ -336,6 +373,32 @@ class Benchmark:
         print_result("outage", **summarize_line(records), lost_count=lost_count)
         self.cluster.resume_node(0)
 
+    def measure_modes(self):
+        quantiles = self.station.submit(compare_modes, self.options.part_count).result()
+        print_result("modes", p50_p99_ms=quantiles)
+
+    def measure_service(self):
+        self.process.kill()
+        self.station.shutdown()
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        (self.directory / "station.toml").write_text(
+            f"client_config = '{self.cluster.client_config_path}'\npart_type = '{PART_TYPE}'\n"
+            f"station_id = 's'\nstate_directory = 'station'\nport = {port}\nscoring = 'local'\n"
+            f"thread_count = {THREAD_COUNT}\nsync_interval_seconds = 600000\n"
+        )
+        cores = ",".join(map(str, self.cores))
+        command = ["taskset", "-c", cores, sys.executable, "-m", "refbank", "station", "serve"]
+        with subprocess.Popen(command, cwd=self.directory, stderr=subprocess.DEVNULL) as process:
+            try:
+                arguments = port, self.directory / "station" / "api-token", self.options.part_count
+                records = self.start_worker().submit(run_line_on_service, *arguments).result()
+            finally:
+                process.terminate()
+        line = summarize_line(records)
+        del line["cpu_ms_per_part"]  # It is the caller's.
+        print_result("service", **line, lost_count=int((records[:, 1] == 0).sum()))
+
 
 def build_cluster(directory, options):
     nodes = [NodeSpec(), *[NodeSpec(storage=False, site="plant")] * options.plant_node]
@@ -357,6 +420,7 @@ def parse_options():
     parser.add_argument("--dimension", type=int, default=DIMENSION, help="at least 256")
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)
     parser.add_argument("--part-count", type=int, default=200, help="in each steady run")
+    parser.add_argument("--run-count", type=int, default=3, help="steady runs")
     parser.add_argument("--outage-seconds", type=float, default=600.0)
     parser.add_argument("--replica-memory-bytes", type=int, help="1 keeps the rows on disk")
     parser.add_argument("--memory-limit-bytes", type=int, help="needs root and cgroups version 1")

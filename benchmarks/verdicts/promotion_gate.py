@@ -194,16 +194,21 @@ def measure_cost(cluster, tiles, arguments, _):
     bank, count = Bank(cluster, "cost", arguments.capacity, tiles.approved[:120]), 0
     batches = iter(np.array_split(tiles.approved[120:], len(tiles.approved[120:]) // 8))
 
-    def register_defect(index):
-        station_id, rng = f"station-{index // 8}", np.random.default_rng(index)
-        bank.client.renew_defect_threshold(bank.name, station_id, threshold=5, threshold_cap=5.25)
+    def register_defect(station_id, index):
+        rng = np.random.default_rng(index)
         patches = tiles.defective[index % len(tiles.defective), :32] + rng.normal(0, 1, (32, 256))
         bank.client.register_defect(bank.name, station_id, f"defect-{index}", patches)
 
+    def register_station(start):
+        station_id = f"station-{start}"
+        bank.client.renew_defect_threshold(bank.name, station_id, threshold=5, threshold_cap=5.25)
+        for index in range(start, start + 10):
+            register_defect(station_id, index)
+
     for target_count in arguments.defect_counts:
         started_at = time.monotonic()
-        with ThreadPoolExecutor(8) as pool:
-            list(pool.map(register_defect, range(count, target_count)))
+        with ThreadPoolExecutor(64) as pool:
+            list(pool.map(register_station, range(count, target_count, 10)))
         rate, count = (target_count - count) / (time.monotonic() - started_at), target_count
         results = []
         for batch in itertools.islice(batches, 4):

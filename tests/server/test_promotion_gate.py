@@ -1,5 +1,6 @@
 """The gate on real versions and records. A brute-force scan stands in for the scoring nodes."""
 
+import asyncio
 import functools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -12,6 +13,7 @@ from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.merging import build_draft
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol import evaluation
+from refbank.protocol.channels import ChannelState, GateBlock
 from refbank.protocol.evaluation import (
     DefectThreshold,
     EvaluationPartQuery,
@@ -45,7 +47,8 @@ class Plant:
     def __init__(self, node):
         self.node, self.archive, self._sequence = node, node.archive, 0
         self.scored_patch_count, self.knows_removals = 0, True
-        records = PartTypeRecords(None, AsyncMock())
+        self.rerun_gate = AsyncMock()
+        records = PartTypeRecords(None, self.rerun_gate)
         self.registrations = Registrations(records, node.coordinator, None)
         scoring = SimpleNamespace(score_bank=self._score_bank)
         self.sets = EvaluationSets(records, scoring)
@@ -157,6 +160,44 @@ async def test_a_renewed_cap_applies_to_a_known_pair_of_versions(plant):
     assert await plant.list_blocking_ids(stable, candidate) == []
     await plant.register_defect("crack", crack, cap=20)
     assert await plant.list_blocking_ids(stable, candidate) == ["crack"]
+
+
+async def test_only_a_renewal_that_can_change_a_promotion_fails_it(plant):
+    async def count_reruns(threshold, cap):
+        message, count = (
+            DefectThreshold(threshold=threshold, threshold_cap=cap),
+            plant.rerun_gate.call_count,
+        )
+        await plant.registrations.renew_threshold(plant.archive, "line-1", message, STATION)
+        return plant.rerun_gate.call_count - count
+
+    await plant.register_defect("crack", create_points(40))
+    plant.node.catalog.channels = {"p": ChannelState()}
+    assert [await count_reruns(*pair) for pair in ((9, 10), (9.5, 10), (10, 11))] == [0, 0, 1]
+    block = GateBlock(since=0, defect_count=1, defects=())
+    plant.node.catalog.channels = {"p": ChannelState(block=block)}
+    assert await count_reruns(9, 10) == 1
+
+
+async def test_concurrent_changes_share_a_rerun_that_starts_after_them():
+    started_counts, change_count = [], 0
+
+    async def rerun_gate(_):
+        started_counts.append(change_count)
+        for _ in range(5):
+            await asyncio.sleep(0)
+
+    async def make_change(delay_count):
+        nonlocal change_count
+        for _ in range(delay_count):
+            await asyncio.sleep(0)
+        own_count = change_count = change_count + 1
+        await records.rerun_gate("p")
+        assert started_counts[-1] >= own_count
+
+    records = PartTypeRecords(None, rerun_gate)
+    await asyncio.gather(*map(make_change, range(20)))
+    assert len(started_counts) < 10
 
 
 async def test_healthy_versions_need_no_search_of_the_bank_after_the_first(plant, create_rows):

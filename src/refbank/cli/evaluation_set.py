@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import sys
 from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -134,6 +135,11 @@ def add_parts(
                     message = f"cannot add {path}, after {len(added)} other parts: {error}"
                     raise InvalidInputError(message) from error
                 added.append(part)
+        if label == "defective" and all(
+            part.label == label for part in client.list_evaluation_parts(part_type)
+        ):
+            note = "note: the gate protects these parts only once the set has a good part"
+            print(note, file=sys.stderr)
     (print_json if as_json else _print_parts)(added)
 
 

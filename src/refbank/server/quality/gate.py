@@ -7,9 +7,8 @@ makes a defect pass sooner. See journal/promotion-gate.md.
 
 from __future__ import annotations
 
-import asyncio
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -20,7 +19,7 @@ from refbank.errors import UnavailableError
 from refbank.protocol.channels import BlockingDefect
 from refbank.protocol.evaluation import DEFAULT_FALSE_REJECT_RATE, RegisteredDefect
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.records import StoredPart
+from refbank.protocol.records import LedgerRecord, StoredPart
 from refbank.server.archive.archive import Archive
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.quality.added_rows import read_added_ids, search_rows
@@ -72,6 +71,11 @@ class _FirstPatches:
     patches: dict[str, Vectors] = field(default_factory=dict)  # by blob
     # Lower bounds on their distances, by version digest and blob. Removals only raise distances.
     bounds: dict[str, dict[str, float]] = field(default_factory=dict)
+
+
+def _has_both_labels(latest: Mapping[str, LedgerRecord]) -> bool:
+    """Without a good part, the evaluation set has no threshold."""
+    return len({r.value.label for r in latest.values() if isinstance(r.value, StoredPart)}) == 2
 
 
 def _create_block(
@@ -283,12 +287,11 @@ class PromotionGate:
         ]
         if not defects:
             self._first_patches.pop(archive, None)
-        parts = await asyncio.to_thread(select_parts, latest)
-        has_both_labels = len({part.label for part, _ in parts}) == 2
-        return defects, parts if has_both_labels else []
+        return defects, select_parts(latest) if _has_both_labels(latest) else []
 
     async def has_registrations(self, archive: Archive) -> bool:
-        return any(await self._read_registered(archive))
+        latest = await RecordSet(archive).read_latest()
+        return _has_both_labels(latest) or await self._registrations.has_active_defect(latest)
 
     async def find_blocking_defects(
         self, archive: Archive, stable: Manifest, candidate: Manifest

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
@@ -66,12 +66,27 @@ class Registrations:
             credential_id=caller.credential_id,
         )
 
+        is_routine = False
+
         def decide(latest: dict[str, LedgerRecord]) -> Update | None:
-            if key in latest and latest[key].value == value:
+            nonlocal is_routine
+            if (stored := latest[key].value if key in latest else None) == value:
                 return None
+            is_routine = (
+                isinstance(stored, StoredThreshold)
+                and stored.credential_id == value.credential_id
+                and stored.threshold_cap >= value.threshold_cap
+            )
             return Update(replace(create_record(caller.subject), value=value))
 
-        await self._records.update_value(archive, key, decide, "register a defect")
+        def needs_rerun() -> bool:
+            """A rerun fails the running promotion, so a large fleet's renewals would starve it."""
+            channel = self._coordinator.catalog.channels.get(archive.name)
+            return not is_routine or channel is None or channel.block is not None
+
+        await self._records.update_value(
+            archive, key, decide, "register a defect", None, needs_rerun
+        )
 
     async def register_defect(
         self, archive: Archive, station_id: str, defect_id: str, patches: Vectors, author: str
@@ -87,7 +102,8 @@ class Registrations:
                 return None
             if _format_threshold_key(station_id) not in latest:
                 raise ConflictError(f"station_id={station_id!r} must first send its threshold")
-            others = [item for k in latest.keys() - {key} if (item := _get_defect(latest, k))]
+            values = (record.value for record in latest.values() if record.key != key)
+            others = [value for value in values if isinstance(value, StoredDefect)]
             own_count = 1 + sum(item.station_id == station_id for item in others)
             count = 1 + sum(not item.is_dismissed for item in others)
             limits = [
@@ -154,6 +170,33 @@ class Registrations:
         is_issued_later = threshold.credential_id not in self._known_ids
         return threshold.station_id in self._revoked_subjects and not is_issued_later
 
+    def _create_messages(
+        self, latest: Mapping[str, LedgerRecord], record_keys: Iterable[str]
+    ) -> Iterator[RegisteredDefect]:
+        """Omit a defect whose threshold a recovery has lost. Its station registers it again."""
+        for record in map(latest.__getitem__, record_keys):
+            if not isinstance(defect := record.value, StoredDefect):
+                continue
+            renewal = latest.get(_format_threshold_key(defect.station_id))
+            if renewal is not None and isinstance(threshold := renewal.value, StoredThreshold):
+                yield RegisteredDefect(
+                    station_id=defect.station_id,
+                    defect_id=defect.defect_id,
+                    patch_count=defect.patch_count,
+                    digest=defect.digest,
+                    threshold=threshold.threshold,
+                    threshold_cap=threshold.threshold_cap,
+                    credential_id=threshold.credential_id,
+                    updated_at=record.created_at,
+                    is_revoked=self._is_revoked(threshold),
+                    dismissed_by=record.author if defect.is_dismissed else None,
+                    dismissal_reason=record.reason if defect.is_dismissed else None,
+                )
+
+    async def has_active_defect(self, latest: Mapping[str, LedgerRecord]) -> bool:
+        await self._update_credentials()
+        return any(item.is_active for item in self._create_messages(latest, latest))
+
     async def list_defects(
         self, latest: Mapping[str, LedgerRecord], station_id: str | None = None
     ) -> list[RegisteredDefect]:
@@ -162,26 +205,5 @@ class Registrations:
         if not (defect_keys := [key for key in latest if key.startswith(prefix)]):
             return []
         await self._update_credentials()
-
-        def create_message(record: LedgerRecord) -> RegisteredDefect | None:
-            if not isinstance(defect := record.value, StoredDefect):
-                return None
-            renewal = latest.get(_format_threshold_key(defect.station_id))
-            if renewal is None or not isinstance(threshold := renewal.value, StoredThreshold):
-                return None  # A recovery has lost it, so the station registers again.
-            return RegisteredDefect(
-                station_id=defect.station_id,
-                defect_id=defect.defect_id,
-                patch_count=defect.patch_count,
-                digest=defect.digest,
-                threshold=threshold.threshold,
-                threshold_cap=threshold.threshold_cap,
-                credential_id=threshold.credential_id,
-                updated_at=record.created_at,
-                is_revoked=self._is_revoked(threshold),
-                dismissed_by=record.author if defect.is_dismissed else None,
-                dismissal_reason=record.reason if defect.is_dismissed else None,
-            )
-
-        messages = (create_message(latest[key]) for key in sorted(defect_keys))
-        return await asyncio.to_thread(lambda: list(filter(None, messages)))
+        messages = self._create_messages(latest, sorted(defect_keys))
+        return await asyncio.to_thread(list, messages)

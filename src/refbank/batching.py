@@ -6,7 +6,7 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -71,3 +71,26 @@ class Batcher(Generic[T, R]):
                 self._waiting = []
             for call in calls:
                 call.future.cancel()
+
+
+class ThreadBatcher:
+    """Runs short blocking functions in turn, so that their threads do not compete for the GIL."""
+
+    def __init__(self) -> None:
+        self._batcher = Batcher(self._run_batch)
+
+    async def run_function(self, function: Callable[[], R]) -> R:
+        result: R = await self._batcher.submit(function)
+        return result
+
+    @staticmethod
+    async def _run_batch(calls: list[Call[Callable[[], Any], Any]]) -> None:
+        def get_outcome(call: Call[Callable[[], Any], Any]) -> Any:
+            try:
+                return call.argument()
+            except Exception as error:
+                return error
+
+        outcomes = await asyncio.to_thread(lambda: list(map(get_outcome, calls)))
+        for call, outcome in zip(calls, outcomes, strict=True):
+            call.finish(outcome)

@@ -78,6 +78,7 @@ class GroupNode:
         self.coordinator = Coordinator(self.catalog, self, store, store_has_quorum=False)
         fenced = FencedCoordinator(self.coordinator, "p", "p")
         self.archive = Archive("p", PartTypeStore(directory), fenced, None)
+        self.archive.batches._free_worker_names = []  # No test would stop those processes.
         self.blobs = self.archive.store.blobs
         self._backlog = SimpleNamespace(
             admit_upload=AsyncMock(),

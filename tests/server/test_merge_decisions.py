@@ -200,8 +200,9 @@ def test_only_a_busy_part_type_with_short_rounds_locks_its_first(
 
 
 def test_in_a_flood_only_a_pause_starts_an_early_merge():
-    assert decisions.detect_flood([(2**21, 2.0)] * 30)
-    assert not decisions.detect_flood([(2**22, 0.1), (2**24, 6.0)])
+    assert decisions.detect_flood([(2, 2**21, 4.0)] * 30)
+    assert decisions.detect_flood([(5, 2**10, 4.0)] * 30)
+    assert not decisions.detect_flood([(2, 2**22, 0.1), (4, 2**24, 6.0)])
     assert decisions.compute_batch_end(2**21, 0.0, 10.0) == 1.5
     assert decisions.compute_batch_end(2**21, 0.0, 10.0, is_flooded=True) == 13.0
     assert decisions.compute_batch_end(2**21, 0.0, 100.0, is_flooded=True) == 60.0

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from refbank.errors import ConflictError, OverloadedError, UnavailableError
-from refbank.server.archive import store_requests
+from refbank.server.archive import disk_writes
 from refbank.server.archive.store_requests import StoreRequest
 from refbank.server.cluster import keys
 from refbank.server.ingest import ledger
@@ -37,7 +37,7 @@ async def test_upload_stays_out_of_the_tail_without_a_majority(nodes, cause):
 
 async def test_blob_that_is_already_present_is_synced_before_it_counts(nodes, monkeypatch):
     synced_directories, blob = [], nodes[1].write_rows(1)
-    monkeypatch.setattr(store_requests, "sync_directory", synced_directories.append)
+    monkeypatch.setattr(disk_writes, "sync_directory", synced_directories.append)
     await nodes[1].archive.store_blobs(StoreRequest(digests=[blob], source_id="0", head_version=0))
     assert synced_directories == [nodes[1].blobs.directory]
 

@@ -2,12 +2,16 @@
 
 import asyncio
 import errno
+import sys
 
+import msgspec
 import pytest
+from blake3 import blake3
 
 from refbank.errors import ConflictError, UnavailableError
 from refbank.protocol.ledger import ContributionQuery, Receipt
-from refbank.server.archive import store_requests
+from refbank.server.archive import disk_writes, store_requests
+from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.store_requests import STORE_BATCHES_PATH
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
@@ -102,7 +106,7 @@ async def test_no_upload_is_acknowledged_before_the_shared_sync(
             raise OSError(errno.EIO, "Input/output error")
 
     record_peer_paths(nodes[0])
-    monkeypatch.setattr(store_requests, "sync_directory", sync_directory)
+    monkeypatch.setattr(disk_writes, "sync_directory", sync_directory)
     errors = await submit_all(nodes[0], list_uploads(10))
     assert [type(error) for error in errors] == [UnavailableError] * 10
 
@@ -118,3 +122,32 @@ async def test_a_failed_write_fails_no_other_upload_of_its_batch(nodes, submit_a
     write, nodes[1].blobs.write = nodes[1].blobs.write, write_blob
     outcomes = await submit_all(nodes[0], list_uploads(10))
     assert [i for i, outcome in enumerate(outcomes) if not isinstance(outcome, Receipt)] == [3]
+
+
+@pytest.mark.parametrize("has_worker", [True, False])
+async def test_a_batch_in_a_worker_has_the_outcomes_of_one_in_the_node(
+    nodes, monkeypatch, has_worker
+):
+    """Without `has_worker`, the process fails to start."""
+    batches, blobs = store_requests.StoreBatches(nodes[0].coordinator), nodes[0].blobs
+    await nodes[1].submit_rows(1)
+    if has_worker:
+        monkeypatch.setattr(store_requests, "run_writes", None)
+    else:
+        monkeypatch.setattr(sys, "executable", "/absent")
+    (entry,) = nodes[1].archive.copies.list_entries()
+    nodes[0].archive.copies.delete_entries([entry])
+    blobs.get_path(corrupt := nodes[0].write_rows(2)).write_bytes(b"other")
+    writes = [
+        DiskWrite([digest := blake3(b"new").hexdigest()], content=b"new"),
+        DiskWrite([entry.blob], [entry]),
+        DiskWrite(["0" * 64]),
+        DiskWrite([corrupt], [msgspec.structs.replace(entry, blob=corrupt)]),
+    ]
+    calls = (batches.write_to_disk(blobs, write, is_small=True) for write in writes)
+    outcomes = await asyncio.gather(*calls, return_exceptions=True)
+    await batches.workers.stop_idle_workers(0.0)
+    assert outcomes[:2] == [None, None]
+    assert [error.digest for error in outcomes[2:]] == ["0" * 64, corrupt]
+    assert blobs.verify(digest)
+    assert nodes[0].archive.copies.list_entries() == [entry]

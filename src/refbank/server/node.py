@@ -391,6 +391,7 @@ class Node:
                 run_periodically(self._promoter.review_lags, REVIEW_INTERVAL_SECONDS),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),
+                run_periodically(self.archives.batches.workers.stop_idle_workers, 60.0),
                 run_periodically(self.reporter.publish_demands, 3.0),
             ]
         if self.config.member.is_voter:
@@ -427,6 +428,7 @@ class Node:
             self.scoring.stop()
             await self._workers.stop_idle_workers(0.0)
             await self.backlog.workers.stop_idle_workers(0.0)
+            await self.archives.batches.workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)
             await self._downloader.stop_idle_workers(0.0)
             await self.transport.close()

@@ -15,7 +15,7 @@ from collections.abc import AsyncIterator
 
 from refbank.errors import OverloadedError
 
-_SLOT_COUNT = 48  # With fewer, refusals take too much of the event loop.
+_SLOT_COUNT = 96  # With fewer, batches are small and refusals take too much of the event loop.
 _SLOT_SECONDS = 10.0  # An upload that then still waits, as for a commit, stops blocking others.
 # Of the waiting uploads that are their credential's only one. More may wait if that is short: a
 # client that waits for long probes the node, on another connection.

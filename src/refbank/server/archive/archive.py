@@ -22,6 +22,7 @@ from refbank.protocol.records import LedgerRecord, list_live_blobs
 from refbank.quorum import compute_majority, is_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
+from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import (
     MISSING_BLOBS_PATH,
@@ -33,7 +34,6 @@ from refbank.server.archive.prepared_compaction import PreparedCompaction
 from refbank.server.archive.store_requests import (
     MAX_SMALL_UPLOAD_BYTES,
     BatchedRequest,
-    DiskWrite,
     StoreBatches,
 )
 from refbank.server.archive.store_requests import StoreRequest as StoreRequest
@@ -77,7 +77,7 @@ class Archive:
         self.part_type_id = part_type_id or name
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
-        self._batches = batches or StoreBatches(coordinator)
+        self.batches = batches or StoreBatches(coordinator)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
         self.lost_records: list[LedgerRecord] = []  # likewise; they return without an operator
@@ -128,13 +128,15 @@ class Archive:
             self.notify_append()
         await self.collector.protect_blobs(request.digests, request.head_version)
         needs_space = request.is_upload and request.source_id != self._peers.member.node_id
-        write = DiskWrite(self.store.blobs, self.copies, request, content, needs_space)
-        write_to_disk = functools.partial(self._batches.write_to_disk, write, is_small=is_small)
+        write = DiskWrite(request.digests, request.entries, content, needs_space)
+        write_to_disk = functools.partial(self.batches.write_to_disk, self.store.blobs, write)
         try:
-            await write_to_disk()
+            await write_to_disk(is_small=is_small)
         except MissingBlobError:
             await self.fetcher.fetch_blobs(request.digests, request.source_id)
-            await self.fetcher.run_with_blobs(write_to_disk, request.source_id)
+            await self.fetcher.run_with_blobs(
+                lambda: write_to_disk(is_small=False), request.source_id
+            )
         if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
             raise UnavailableError("the node is still catching up")
 
@@ -189,7 +191,7 @@ class Archive:
                 await self.store_blobs(request, is_small=is_small)
             else:
                 item = BatchedRequest(self.name, request, content)
-                await self._batches.send_request(member, item, is_small=is_small)
+                await self.batches.send_request(member, item, is_small=is_small)
             reset_keys.append(keys.DISK_RESETS + member.node_id)
 
         await call_until_enough(

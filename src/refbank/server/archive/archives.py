@@ -42,7 +42,7 @@ class Archives:
         self._directory, self._coordinator, self._downloader = directory, coordinator, downloader
         self._catalog = coordinator.catalog
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
-        self._batches = StoreBatches(coordinator)
+        self.batches = StoreBatches(coordinator)
         self._openings = SingleFlight()
         self.appended = Signal()  # An entry has been added to a tail of this node's group.
         self._scrubbing_errors: list[str] = []  # of the last pass
@@ -75,7 +75,7 @@ class Archives:
             store = await asyncio.to_thread(create_store)
             coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
             archive = Archive(
-                name, store, coordinator, self._downloader, part_type_id, self._batches
+                name, store, coordinator, self._downloader, part_type_id, self.batches
             )
             archive.collector.is_suspended = self.is_collection_suspended
             archive.notify_append = self.appended.notify

@@ -6,29 +6,31 @@ See journal/group-commit.md.
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import functools
 from collections import Counter
-from collections.abc import Sequence
-from dataclasses import dataclass
-from pathlib import Path
 
 import msgspec
 
-from refbank.batching import Batcher, Call
+from refbank.batching import Batcher, Call, ThreadBatcher
 from refbank.errors import RefbankError, UnavailableError
-from refbank.protocol.ledger import Contribution
 from refbank.protocol.messages import Member
-from refbank.server.archive.entry_copies import EntryCopies
+from refbank.server.archive.disk_writes import DiskWrite, run_writes
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger.tail import Entry
-from refbank.storage.blobs import BlobStore, MissingBlobError
-from refbank.storage.disk_reserve import check_upload_space
-from refbank.system.files import sync_directory
+from refbank.server.workers.cpu_usage import CpuSample
+from refbank.server.workers.pool import WorkerPool
+from refbank.storage.blobs import BlobStore
 
 STORE_BATCHES_PATH = "/internal/store-batches"
 MAX_SMALL_UPLOAD_BYTES = 2**18  # A node fetches a larger one, which it can hedge and pace.
 _MAX_UNANSWERED_BYTES = 2**24  # of the contents that are sent to one peer
+# A thread exchanges the GIL at each system call, so a worker process runs the batches of this size.
+_MIN_WORKER_WRITE_COUNT = 4
+_WORKER_NAMES = ("writes 1", "writes 2")
+
+_Write = tuple[BlobStore, DiskWrite]
 
 
 class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
@@ -48,50 +50,13 @@ class BatchedRequest(msgspec.Struct, frozen=True):
     content: bytes | None = None  # of the request's only blob, which then needs no fetch
 
 
-@dataclass(frozen=True)
-class DiskWrite:
-    blobs: BlobStore
-    copies: EntryCopies
-    request: StoreRequest
-    content: bytes | None
-    needs_upload_space: bool
+class _UrgentCalls:
+    """A `CallSupervisor` for calls that acknowledgements wait for."""
 
-    def write_blobs(self) -> Path:
-        if self.needs_upload_space:
-            check_upload_space(self.blobs.directory)
-        if self.content is not None:
-            self.blobs.write([self.content], syncs_directory=False)
-        if missing := self.blobs.find_missing(self.request.digests):
-            raise MissingBlobError(missing[0])
-        for entry in self.request.entries:  # The acknowledgement follows, and counts this copy.
-            if isinstance(entry, Contribution):
-                self.blobs.check_blob(entry.blob)
-        # A blob that was already present may come from a writer that has not yet synced.
-        return self.blobs.directory
+    is_urgent = True
 
-    def write_copies(self) -> Path | None:
-        self.copies.write_entries(self.request.entries, syncs_directory=False)
-        return self.copies.directory if self.request.entries else None
-
-
-def _run_writes(writes: Sequence[DiskWrite]) -> list[Exception | None]:
-    """Return the error of each write. A blob is durable before a copy that names it."""
-    errors: list[Exception | None] = [None] * len(writes)
-    for run_step in (DiskWrite.write_blobs, DiskWrite.write_copies):
-        indices_by_directory: dict[Path, list[int]] = {}
-        for index, write in enumerate(writes):
-            try:
-                if errors[index] is None and (directory := run_step(write)):
-                    indices_by_directory.setdefault(directory, []).append(index)
-            except (RefbankError, OSError) as error:
-                errors[index] = error
-        for directory, indices in indices_by_directory.items():
-            try:
-                sync_directory(directory)
-            except OSError as error:
-                for index in indices:
-                    errors[index] = error
-    return errors
+    def record_sample(self, sample: CpuSample) -> None:
+        pass
 
 
 class StoreBatches:
@@ -102,17 +67,35 @@ class StoreBatches:
         self._writes = Batcher(self._write_batch)
         self._senders: dict[Member, Batcher[BatchedRequest, None]] = {}
         self._unanswered_bytes: Counter[Member] = Counter()
+        self.lookups, self.workers = ThreadBatcher(), WorkerPool()
+        self.workers.supervisors |= dict.fromkeys(_WORKER_NAMES, _UrgentCalls())
+        self._free_worker_names = list(_WORKER_NAMES)
 
-    async def _write_batch(self, calls: list[Call[DiskWrite, None]]) -> None:
-        errors = await asyncio.to_thread(_run_writes, [call.argument for call in calls])
+    async def _write_in_worker(self, writes: list[_Write]) -> list[Exception | None]:
+        name = self._free_worker_names.pop()
+        try:
+            errors: list[Exception | None] = await self.workers.run_function(
+                name,
+                "refbank.server.archive.disk_writes:run_writes_in_worker",
+                [(str(blobs.directory), write) for blobs, write in writes],
+            )
+            return errors
+        finally:
+            self._free_worker_names.append(name)
+
+    async def _write_batch(self, calls: list[Call[_Write, None]]) -> None:
+        writes, errors = [call.argument for call in calls], None
+        if len(writes) >= _MIN_WORKER_WRITE_COUNT and self._free_worker_names:
+            with contextlib.suppress(RefbankError, OSError):  # The worker itself has failed.
+                errors = await self._write_in_worker(writes)
+        errors = errors or await asyncio.to_thread(run_writes, writes)
         for call, error in zip(calls, errors, strict=True):
             call.finish(error)
 
-    async def write_to_disk(self, write: DiskWrite, *, is_small: bool) -> None:
-        """Raises MissingBlobError unless this node has the request's blobs, intact."""
+    async def write_to_disk(self, blobs: BlobStore, write: DiskWrite, *, is_small: bool) -> None:
         if is_small:
-            await self._writes.submit(write)
-        elif error := (await asyncio.to_thread(_run_writes, [write]))[0]:
+            await self._writes.submit((blobs, write))
+        elif error := (await asyncio.to_thread(run_writes, [(blobs, write)]))[0]:
             raise error
 
     async def _send_batch(self, member: Member, calls: list[Call[BatchedRequest, None]]) -> None:

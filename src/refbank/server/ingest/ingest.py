@@ -8,6 +8,7 @@ import logging
 import time
 
 import msgspec
+from blake3 import blake3
 
 from refbank.banks.contributions import encode_contribution
 from refbank.errors import OverloadedError
@@ -25,6 +26,7 @@ from refbank.protocol.removals import convert_to_stored, resolve_removals, unite
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head, decode_part_type
@@ -137,15 +139,29 @@ class Ingest(Ledger):
         entry_copy = self._archive.copies.find_contribution(upload.contribution_id)
         return _UploadState(snapshot, known, removals, entry_copy)
 
-    def _write_blob(self, upload: Upload, vectors: Vectors) -> tuple[str, bytes | None]:
-        """Return the blob's digest, and its content if it is small. It blocks."""
-        store = self._archive.store
-        check_upload_space(store.directory, vectors.nbytes)
-        chunks = encode_contribution(vectors, upload.digest, upload.origins)
-        if sum(map(len, chunks)) > MAX_SMALL_UPLOAD_BYTES:
-            return store.blobs.write(chunks), None
-        # `replicate_blobs` syncs the directory, before it counts this copy.
-        return store.blobs.write([content := b"".join(chunks)], syncs_directory=False), content
+    async def _find_upload_in_batch(
+        self, result: TransactionResult, upload: Upload
+    ) -> _UploadState:
+        lookups = self._archive.batches.lookups
+        return await self._archive.fetcher.run_with_blobs(
+            lambda: lookups.run_function(lambda: self._find_upload(result, upload))
+        )
+
+    async def _write_blob(self, upload: Upload, vectors: Vectors) -> tuple[str, bytes | None]:
+        """Return the blob's digest, and its content if it is small."""
+
+        def write_large_blob() -> str:
+            check_upload_space(blobs.directory, vectors.nbytes)
+            return blobs.write(encode_contribution(vectors, upload.digest, upload.origins))
+
+        blobs = self._archive.store.blobs
+        if vectors.nbytes <= MAX_SMALL_UPLOAD_BYTES:
+            content = b"".join(encode_contribution(vectors, upload.digest, upload.origins))
+            if len(content) <= 2 * MAX_SMALL_UPLOAD_BYTES:  # with its origins
+                write = DiskWrite([], content=content, needs_upload_space=True)
+                await self._archive.batches.write_to_disk(blobs, write, is_small=True)
+                return blake3(content).hexdigest(), content
+        return await asyncio.to_thread(write_large_blob), None
 
     async def _replicate_blob(
         self, snapshot: TransactionResult, blob: str, content: bytes | None = None
@@ -281,7 +297,7 @@ class Ingest(Ledger):
             result = await self._read_records(list_upload_keys(upload))
             refuse_after_rollback(result.records, self._name)
             check_not_retired(decode_part_type(result.records, self._name) or archive.part_type)
-            state = await self._read_locally(self._find_upload, result, upload)
+            state = await self._find_upload_in_batch(result, upload)
             snapshot, known = state.snapshot, state.known
             if any(item.kind != "withdrawal" for item in state.removals):
                 screening = Screening(None)  # Its rows enter no version.
@@ -327,7 +343,7 @@ class Ingest(Ledger):
                     is_screened=not upload.is_exempt,
                 )
             if blob is None or blob not in archive.store.blobs:
-                blob, content = await asyncio.to_thread(self._write_blob, upload, vectors)
+                blob, content = await self._write_blob(upload, vectors)
             if receipt := await self._acknowledge_upload(state, upload, blob, content):
                 return receipt
 

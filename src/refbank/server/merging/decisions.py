@@ -25,6 +25,7 @@ _MAX_BATCH_SECONDS = 60.0
 
 # Uploads that arrive faster than this, to all part types, outrun the merges of a node.
 _FLOOD_BYTES_PER_SECOND = 12 * 2**20
+_FLOOD_UPLOADS_PER_SECOND = 30  # Their acknowledgements then need the time that versions take.
 _MIN_INFLOW_SECONDS = 1.0
 
 _BUSY_SECONDS = 2.0  # from a commit to the next entry
@@ -79,10 +80,14 @@ class LeaseView:
     late_since: float = math.inf  # when this node first saw that the lease's holder is late
 
 
-def detect_flood(backlogs: Iterable[tuple[int, float]]) -> bool:
-    """`backlogs` has the bytes and the age of each part type's unpublished uploads."""
-    rates = (size / max(seconds, _MIN_INFLOW_SECONDS) for size, seconds in backlogs)
-    return sum(rates) > _FLOOD_BYTES_PER_SECOND
+def detect_flood(backlogs: Iterable[tuple[int, int, float]]) -> bool:
+    """`backlogs` has the count, the bytes and the age of each part type's unpublished uploads."""
+    loads = (
+        max(count / _FLOOD_UPLOADS_PER_SECOND, size / _FLOOD_BYTES_PER_SECOND)
+        / max(seconds, _MIN_INFLOW_SECONDS)
+        for count, size, seconds in backlogs
+    )
+    return sum(loads) > 1
 
 
 def compute_batch_end(

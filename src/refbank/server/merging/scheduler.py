@@ -203,7 +203,11 @@ class MergeScheduler:
         self._loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
         now, part_types = time.monotonic(), self._catalog.part_types
         self._is_flooded = detect_flood(
-            (4 * part_types[name].dimension * work.tail.row_count, now - work.first_seen_at)
+            (
+                len(work.tail.contributions),
+                4 * part_types[name].dimension * work.tail.row_count,
+                now - work.first_seen_at,
+            )
             for name, work in pending.items()
             if name in part_types and len(work.tail.contributions) > 1
         )

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
+import functools
 import time
 from dataclasses import dataclass
 
@@ -38,6 +39,7 @@ _MAX_REUSE_GROWTH = 1.01  # of the accepted rows, up to which an ordinary upload
 _MAX_BUSY_REUSE_GROWTH = 2.0  # likewise, while the node has used up its time for references
 _FITTING_SHARE, _MAX_SAVED_SECONDS = 0.25, 10.0  # That time accrues at this share of a core.
 _MAX_CACHED_BYTES = 2**30  # of all references
+_MAX_INLINE_VALUE_COUNT = 2**15  # A thread would take longer to exchange the GIL than to screen it.
 _NEWEST_COUNT = 8192  # contributions that are read in full; the older ones are sampled
 _OLDER_ROW_COUNT = 4096
 
@@ -170,9 +172,9 @@ class Screen:
                 own_rows = await self._fetcher.read_locally(
                     self._sample_station, snapshot, station_id
                 )
-            assessment = await asyncio.to_thread(
-                assess_upload, snapshot.reference, vectors, own_rows, state
-            )
+            assess = functools.partial(assess_upload, snapshot.reference, vectors, own_rows, state)
+            is_small = vectors.size <= _MAX_INLINE_VALUE_COUNT and not is_thorough
+            assessment = assess() if is_small else await asyncio.to_thread(assess)
             if assessment.cost <= 0:
                 break
         return assessment, snapshot

@@ -18,6 +18,7 @@ import numpy as np
 
 from benchmarks.uploads.pinned_cluster import (
     NODE_COUNT,
+    SEED_STREAM,
     add_cluster_options,
     create_rows,
     create_seed_rows,
@@ -26,7 +27,7 @@ from benchmarks.uploads.pinned_cluster import (
     open_pinned_cluster,
     run_process,
 )
-from refbank import AsyncClient
+from refbank import AsyncClient, Client
 from refbank.concurrency import log_loop_error
 from refbank.errors import RefbankError
 from refbank.simulation.mixture import DIMENSION
@@ -86,6 +87,21 @@ def create_banks(client, options, part_type_count):
         client.wait_until_published(receipt)
 
 
+def warm_up(cluster, options, part_type_count):
+    """Let each node fit its screening reference of each part type, which it keeps for an hour."""
+    receipts = []
+    for node_index, url in enumerate(cluster.endpoints):
+        with Client([url], cluster.admin_token, ca_certificate=cluster.ca_certificate) as client:
+            for index in range(part_type_count):
+                rows = create_rows(options, index, 16, 2 * SEED_STREAM + node_index)
+                receipts.append(
+                    client.submit_contribution(
+                        f"part-{index}", rows, station_id=f"first{node_index}", sequence=1
+                    )
+                )
+    check_versions(cluster.create_client(), receipts)
+
+
 def check_versions(client, receipts):
     for name, last in {r.part_type: r for r in receipts}.items():
         records = client.list_contributions(name, client.wait_until_published(last))
@@ -101,6 +117,8 @@ def run_case(options, case_name):
     case = (part_type_count, row_count, max(upload_count // station_count, 1))
     with open_pinned_cluster(options) as (cluster, cores):
         create_banks(client := cluster.create_client(), options, part_type_count)
+        if not options.cold:
+            warm_up(cluster, options, part_type_count)
         stations = list(enumerate(create_tokens(cluster, station_count)))
         count = min(len(cores), MAX_PROCESS_COUNT)
         barrier, results = multiprocessing.Barrier(count + 1), multiprocessing.Queue()
@@ -144,6 +162,7 @@ def main():
     parser.add_argument("--station-count", type=int, help="default: 240, or 60 of 4,000 rows")
     parser.add_argument("--capacity", type=int, default=100_000)
     parser.add_argument("--max-seconds", type=float, default=30.0, help="then no upload starts")
+    parser.add_argument("--cold", action="store_true", help="as after a start of the nodes")
     parser.add_argument("--wait-for-versions", action="store_true")
     parser.add_argument("--one-node-per-part-type", action="store_true")
     options = parser.parse_args()

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.banks.contributions import CHECKSUM_MULTIPLIERS
 from refbank.vectors import Vectors
 
 _MAX_DIMENSION = 256  # larger ones are projected at random, which bounds the cost
@@ -48,17 +49,19 @@ def _compute_squared_distances(first: Vectors, second: Vectors) -> Vectors:
 
 
 def _compute_norms(rows: NDArray[Any]) -> NDArray[np.float64]:
-    norms: NDArray[np.float64] = np.linalg.norm(rows.astype(np.float64, copy=False), axis=1)
+    norms: NDArray[np.float64] = np.sqrt(np.einsum("ij,ij->i", rows, rows, dtype=np.float64))
     return norms
 
 
 def _remove_duplicates(samples: list[Vectors]) -> list[Vectors]:
     """Keep each row's first occurrence. A repeated row would make the usual distance 0."""
-    first: dict[bytes, tuple[int, int]] = {}
-    return [
-        sample[[first.setdefault(r.tobytes(), (i, j)) == (i, j) for j, r in enumerate(sample)]]
-        for i, sample in enumerate(samples)
-    ]
+    words = np.concatenate(samples).view(np.uint32)
+    # An error of this 64-bit hash would only omit a row. A loop in Python would hold the GIL.
+    hashes = np.einsum("ij,j->i", words, CHECKSUM_MULTIPLIERS[: words.shape[1]])
+    is_first = np.zeros(len(words), np.bool_)
+    is_first[np.unique(hashes, return_index=True)[1]] = True
+    masks = np.split(is_first, np.cumsum(list(map(len, samples)))[:-1])
+    return [sample[mask] for sample, mask in zip(samples, masks, strict=True)]
 
 
 def _compute_lower_median(values: Sequence[Any]) -> float:
@@ -142,9 +145,19 @@ def _compute_distances(rows: Vectors, *references: Vectors) -> NDArray[np.float6
     return distances
 
 
-def _measure_rows(rows: Vectors, *references: Vectors) -> Measures:
-    distances = _compute_distances(rows, *references)
-    return Measures(distances, _compute_norms(rows), _compute_minor_shares(rows))
+def _measure_halves(rows: Vectors, halves: list[range], probe_count: int) -> NDArray[np.float64]:
+    """Return the Measures at _QUANTILE of each range of `rows`, against all other rows."""
+    quantiles, squared_norms = [], np.einsum("ij,ij->i", rows, rows)
+    for half in halves:
+        probes = select_evenly(rows[half.start : half.stop], probe_count)
+        squares = rows @ (-2 * probes).T
+        squares += squared_norms[:, None]
+        squares[half.start : half.stop] = np.inf
+        nearest = squares.min(axis=0) + np.einsum("ij,ij->i", probes, probes)
+        distances = np.sqrt(np.maximum(nearest, 0, dtype=np.float64))
+        measures = Measures(distances, _compute_norms(probes), _compute_minor_shares(probes))
+        quantiles.append(np.quantile(measures, _QUANTILE, axis=1))
+    return np.array(quantiles)
 
 
 def _find_far_rows(measures: Measures, usual: Measures, margin: float) -> NDArray[np.bool_]:
@@ -176,6 +189,8 @@ def _measure_accepted_tail(rows: Vectors, sample: range, usual: Measures) -> _Ta
     """Measure each row of `sample` against all other `rows`. A light tail counts as none."""
     probe_indices = select_evenly(np.array(sample), _TAIL_PROBE_COUNT)
     indices = probe_indices[_compute_norms(rows[probe_indices]) > _NORM_FACTOR * usual.norm]
+    if len(indices) < _MIN_TAIL_ROW_COUNT:
+        return _Tail()
     squares = _compute_squared_distances(probes := rows[indices], rows)
     squares[np.arange(len(indices)), indices] = np.inf
     distances = np.sqrt(np.maximum(squares.min(axis=1), 0, dtype=np.float64))
@@ -214,14 +229,14 @@ class Reference:
         # whole images that is the newer half, which has no part in the whitening. In a summary,
         # whose rows are in farthest-first order, it is the older one.
         whitening = _Whitening.fit([sample[: len(sample) // 2] for sample in samples])
-        rows, votes = whitening.transform_rows(np.concatenate(samples)), []
-        for sample, end in zip(samples, np.cumsum(list(map(len, samples))), strict=True):
-            quantiles = []
-            for start, stop in pairwise([end - len(sample), end - len(sample) // 2, end]):
-                probes = select_evenly(rows[start:stop], _CALIBRATION_COUNT // len(samples))
-                measures = _measure_rows(probes, rows[:start], rows[stop:])
-                quantiles.append(np.quantile(measures, _QUANTILE, axis=1))
-            votes.append(np.max(quantiles, axis=0))
+        rows = whitening.transform_rows(np.concatenate(samples))
+        halves = [
+            range(start, stop)
+            for sample, end in zip(samples, np.cumsum(list(map(len, samples))), strict=True)
+            for start, stop in pairwise([end - len(sample), end - len(sample) // 2, end])
+        ]
+        quantiles = _measure_halves(rows, halves, _CALIBRATION_COUNT // len(samples))
+        votes = np.maximum(quantiles[::2], quantiles[1::2])
         usual = Measures(*map(_compute_lower_median, zip(*votes, strict=True)))
         # In few dimensions, the distance to the nearest row is about 0.
         usual = usual._replace(distance=max(usual.distance, 0.1 * usual.norm, 0.01))

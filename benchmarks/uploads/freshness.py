@@ -10,6 +10,7 @@ replica. The time ends with its first verdict in a version that lists the approv
 import argparse
 import itertools
 import random
+import re
 import tempfile
 import threading
 import time
@@ -19,6 +20,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.uploads.pinned_cluster import (
+    NODE_COUNT,
     add_cluster_options,
     create_rows,
     create_seed_rows,
@@ -93,6 +95,9 @@ def run_trials(cluster, options, directory):
                 durations = np.concatenate(list(pool.map(approve_parts, range(WRITER_COUNT))))
             finally:
                 stopped.set()
+    logs = [cluster.get_log_path(index).read_text() for index in range(NODE_COUNT)]
+    seconds = [float(s) for log in logs for s in re.findall(r'"merge_seconds":([0-9.]+)', log)]
+    print(f"{len(seconds)} versions, whose merges took a median of {np.median(seconds):.1f} s")
     if latencies := load.result():
         print(f"acknowledgements: median {np.median(latencies):.1f} s, max {max(latencies):.1f} s")
     print(

@@ -194,9 +194,8 @@ def test_only_a_busy_part_type_with_short_rounds_locks_its_first(
     seconds, head_version, row_count, first_seen_at, expected
 ):
     last = decisions.LockedRound(7, 12_000, seconds, 100.0)
-    arguments = (head_version, row_count, first_seen_at)
-    assert decisions.should_lock_first_round(last, *arguments) == expected
-    assert not decisions.should_lock_first_round(None, *arguments)
+    is_steady = last.has_steady_uploads(head_version, first_seen_at)
+    assert (is_steady and decisions.should_lock_first_round(last, row_count)) == expected
 
 
 def test_in_a_flood_only_a_pause_starts_an_early_merge():

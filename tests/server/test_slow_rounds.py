@@ -1,6 +1,7 @@
 """A slow round of a merge delays neither publications nor acknowledgements without a bound."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import update_part_type
 from refbank.server.merging import decisions
 from refbank.server.merging.drafts import DraftBuilder
+from refbank.server.merging.publication import Publication
 
 pytestmark = pytest.mark.timeout(120)
 
@@ -72,3 +74,21 @@ async def test_a_retraction_is_acknowledged_in_a_round_that_was_expected_to_be_s
     node.after_merge = run_next_call
     chunk = node.archive.store.read_ledger_chunk(await node.publish_version())
     assert [item.contribution_id for item in chunk.retractions] == [receipt.contribution_id]
+
+
+async def test_steady_uploads_cost_one_round_and_enter_the_next_version(nodes):
+    async def start_upload():
+        assert await node.read_record(keys.HOLDS + "p")
+        uploads.append(asyncio.create_task(other.submit_rows(2)))
+
+    (node, other, _), uploads = nodes, []
+    await node.submit_rows(1)
+    node.after_merge = start_upload
+    services, lease = node.create_services(), await node.take_lease()
+    publication = Publication(services, node.archive, lease, node._backlog)
+    await publication.publish_version(decisions.LockedRound(0, 5, 3.0, 0.0))
+    assert (publication.locked_round.version, publication.locked_round.row_count) == (1, 5)
+    (upload,) = uploads
+    await upload
+    node.after_merge = AsyncMock()
+    assert (await node.publish_version()).contribution_count == 2

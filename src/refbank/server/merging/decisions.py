@@ -30,7 +30,7 @@ _MIN_INFLOW_SECONDS = 1.0
 
 _BUSY_SECONDS = 2.0  # from a commit to the next entry
 _MIN_SAVED_ROUND_SECONDS = 2.0  # A shorter round is not worth delaying acknowledgements.
-_SHORT_ROUND_SECONDS = 5.0
+_SHORT_ROUND_SECONDS = 8.0
 _MAX_UNLOCKED_ROUND_COUNT = 3
 _MAX_UNLOCKED_SECONDS = 150.0
 _MAX_LOCKED_STATION_SECONDS = 30.0
@@ -163,22 +163,23 @@ class LockedRound:
     seconds: float
     committed_at: float
 
+    def has_steady_uploads(self, head_version: int, first_seen_at: float) -> bool:
+        """Return whether the next version's entries came at once, and such rounds keep up."""
+        return (
+            self.version == head_version
+            and first_seen_at - self.committed_at < _BUSY_SECONDS
+            and self.seconds < _MAX_OPTIONAL_LOCK_SECONDS
+        )
 
-def should_lock_first_round(
-    last: LockedRound | None, head_version: int, row_count: int, first_seen_at: float
-) -> bool:
-    """Return whether uploads are so steady that the commit of an unlocked round would fail.
+
+def should_lock_first_round(last: LockedRound, row_count: int) -> bool:
+    """With steady uploads, the commit of an unlocked round would fail.
 
     Each version then takes one round instead of two. See journal/busy-part-types.md.
     """
-    if last is None or last.version != head_version:
-        return False
     # A round has a fixed cost, so its duration grows more slowly than its rows.
     max_seconds = last.seconds * math.sqrt(max(row_count / max(last.row_count, 1), 1.0))
-    return (
-        first_seen_at - last.committed_at < _BUSY_SECONDS
-        and _MIN_SAVED_ROUND_SECONDS < last.seconds <= max_seconds < _MAX_OPTIONAL_LOCK_SECONDS
-    )
+    return last.seconds > _MIN_SAVED_ROUND_SECONDS and max_seconds < _MAX_OPTIONAL_LOCK_SECONDS
 
 
 def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:

@@ -10,7 +10,6 @@ import logging
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
-from weakref import WeakKeyDictionary
 
 from refbank.concurrency import retry_with_backoff
 from refbank.errors import UnavailableError
@@ -35,8 +34,6 @@ from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
 _TRANSACTION_TIMEOUT_SECONDS, _RETRY_DELAY_SECONDS = 30.0, 0.3
-
-_locked_rounds: WeakKeyDictionary[Archive, decisions.LockedRound] = WeakKeyDictionary()  # the last
 
 logger = logging.getLogger(__name__)
 
@@ -69,6 +66,7 @@ class Publication:
         self._name, self._backlog = archive.name, backlog
         self.tracker = MergeTracker(self._name)
         self.is_committing = False
+        self.locked_round: decisions.LockedRound | None = None  # that has committed the version
         self._started_at = time.monotonic()
         self._progress = decisions.Progress(self._started_at, self._started_at)
         self._replicated_digests: set[str] = set()
@@ -118,8 +116,11 @@ class Publication:
 
     # The rounds
 
-    async def publish_version(self) -> None:
-        """Commit one version that lists every contribution acknowledged before the commit."""
+    async def publish_version(self, last_round: decisions.LockedRound | None = None) -> None:
+        """Commit one version that lists every contribution acknowledged before the commit.
+
+        `last_round` is the previous version's, if the part type has steady uploads.
+        """
         await wait_at_failpoint(f"merge-{self._name}")
         snapshot = await self._read_snapshot()
         if keys.PENDING + self._name not in snapshot.records:
@@ -134,7 +135,7 @@ class Publication:
         try:
             await builder.load_head()
             self._replicated_digests.update(builder.draft.list_blobs() if builder.draft else ())
-            if self._should_lock_first_round(snapshot):
+            if last_round is not None and self._should_lock_first_round(snapshot, last_round):
                 snapshot = await self._read_snapshot(should_lock=True)
             await self._run_rounds(snapshot)
         finally:
@@ -142,18 +143,15 @@ class Publication:
             # One attempt, so that a compaction that fails a publication cannot fail the next one.
             self._archive.compaction.discard_compaction(builder.compaction)
 
-    def _should_lock_first_round(self, snapshot: TransactionResult) -> bool:
-        last, work = _locked_rounds.pop(self._archive, None), self._view.work
-        if last is None or work is None:
-            return False
+    def _should_lock_first_round(
+        self, snapshot: TransactionResult, last: decisions.LockedRound
+    ) -> bool:
         tail = Tail.decode(snapshot.records, self._name)
-        return not tail.list_removals() and decisions.should_lock_first_round(
-            last, self._builder.head_version, tail.row_count, work.first_seen_at
-        )
+        return not tail.list_removals() and decisions.should_lock_first_round(last, tail.row_count)
 
     def _record_locked_round(self, row_count: int) -> None:
         now = time.monotonic()
-        _locked_rounds[self._archive] = decisions.LockedRound(
+        self.locked_round = decisions.LockedRound(
             self._builder.version, row_count, now - self._progress.round_started_at, now
         )
 

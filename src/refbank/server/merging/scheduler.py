@@ -23,6 +23,7 @@ from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
 from refbank.server.merging.decisions import (
     LeaseView,
+    LockedRound,
     compute_batch_end,
     detect_flood,
     should_take_lease,
@@ -60,6 +61,7 @@ class MergeScheduler:
         self._catalog, self._peers = services.coordinator.catalog, services.coordinator.peers
         self._merges = SingleFlight()
         self._publications: dict[str, Publication] = {}  # the running ones, by part type
+        self._locked_rounds: dict[str, LockedRound] = {}  # the last one of each part type
         self._lease_tokens: dict[str, bytes] = {}  # the last one of each part type
         self._idle_cores, self._is_flooded = IdleCores(), False
         self._queue: deque[tuple[str, PendingWork]] = deque()  # not considered since the last poll
@@ -112,6 +114,12 @@ class MergeScheduler:
             self.late_merges = late_merges
             self._peers.own_state_changed.notify()
 
+    def _get_steady_round(self, name: str, work: PendingWork) -> LockedRound | None:
+        """Return the last version's round, if the part type has steady uploads."""
+        last = self._locked_rounds.get(name)
+        is_steady = last and last.has_steady_uploads(work.head_version, work.first_seen_at)
+        return last if is_steady else None
+
     def _compute_batch_end(self, part_type: PartType, work: PendingWork) -> float:
         """An idle bank's lone entry, as from one approval, does not wait for further ones."""
         pending_bytes = 4 * part_type.dimension * work.tail.row_count
@@ -119,6 +127,8 @@ class MergeScheduler:
         is_lone = is_read and len(work.entries) == 1 and pending_bytes <= _MAX_SMALL_MERGE_BYTES
         if is_lone and head and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS:
             return work.first_seen_at
+        if self._get_steady_round(part_type.name, work):
+            pending_bytes = 0  # The uploads that have waited for the lock are no sign of a burst.
         return compute_batch_end(
             pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded
         )
@@ -245,7 +255,7 @@ class MergeScheduler:
             publication.tracker.log_step("started a merge beside a late one")
         self._publications[name] = publication
         self._services.workers.supervisors[name] = publication.tracker
-        merge = asyncio.create_task(publication.publish_version())
+        merge = asyncio.create_task(publication.publish_version(self._get_steady_round(name, work)))
         renewal = asyncio.create_task(lease.renew_until_outdated())
         try:
             # A thread that waits for a stalled disk would keep the part type's worker.
@@ -261,6 +271,8 @@ class MergeScheduler:
             raise
         finally:
             del self._publications[name], self._services.workers.supervisors[name]
+            if publication.locked_round is not None:
+                self._locked_rounds[name] = publication.locked_round
             merge.cancel()
             renewal.cancel()
             self._services.space.release_space(name, "merge")

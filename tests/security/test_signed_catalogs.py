@@ -201,3 +201,26 @@ def test_changes_of_a_large_catalog_are_appended_to_its_file(open_catalog, tmp_p
 
     path.write_bytes(contents[3].replace(b"heads/p1", b"heads/p7"))
     assert open_catalog(SCORERS[0]).position == (0, 0)
+
+
+def test_deletion_travels_and_is_stored_as_a_signed_change(open_catalog):
+    other = Member(node_id="other", url="http://other")
+    source, direct, follower = map(open_catalog, [STORAGE, other, SCORERS[0]])
+    kept_key = keys.format_unmatched_key("p1", "c")
+    records = create_large_catalog(["p1", "p2"]) | {kept_key: Record(b"{}", 2)}
+    source.apply_snapshot(records)
+    send_changes(source, follower)
+    asyncio.run(follower.save_catalog())
+    del records[keys.PART_TYPES + "p1"], records[keys.HEADS + "p1"]
+    for catalog in (source, direct):
+        catalog.apply_snapshot(records | {keys.TOMBSTONES + "p1": Record(b"[]", 9)})
+    update = source.create_update(follower.position)
+    assert update.records.keys() == {kept_key, keys.TOMBSTONES + "p1"}
+    for names in ((), ("p1", "p2")):
+        follower.apply_peer_update(replace(update, replaced_names=names))
+        assert follower.heads.keys() == {"door", "p1", "p2"}
+    follower.apply_peer_update(update)
+    asyncio.run(follower.save_catalog())
+    for catalog in (source, follower, open_catalog(SCORERS[0])):
+        assert catalog.create_update((0, 0)) == direct.create_update((0, 0))
+        assert catalog.get_signed_head("p1") is None and "p1" not in catalog.part_types

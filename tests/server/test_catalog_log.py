@@ -100,15 +100,24 @@ async def test_a_reader_behind_the_trimmed_log_catches_up(store, connect_node, m
     assert store.record_count == 3 and "last" in writer.catalog.demands
 
 
-async def test_a_deletion_reaches_a_reader(store, connect_node):
+async def test_a_deletion_and_a_new_creation_reach_a_reader_through_the_log(store, connect_node):
     writer, reader = connect_node(store, "a"), connect_node(store, "b")
-    part_type = await part_types.create_part_type(writer, "p", PartTypeRequest(dimension=4))
+    for name in ("p", "q", "p2"):
+        await part_types.create_part_type(writer, name, PartTypeRequest(dimension=4))
+        await write_demand(writer, name)
     await reader.refresh_catalog()
     changes = reader.catalog.watch_part_types()
-    assert changes.take_names() == {"p"} and not changes.take_names()
-    await part_types.delete_part_type(writer, "p", part_type.part_type_id, "admin")
+    assert changes.take_names() == {"p", "q", "p2"} and not changes.take_names()
+    for name in ("p", "q"):
+        await write_demand(writer, name, 2)
+        await part_types.delete_part_type(writer, name, name, "admin")
+    await part_types.create_part_type(writer, "q", PartTypeRequest(dimension=8))
+    store.record_count = 0
+    await reader.refresh_catalog()
+    assert store.record_count == 7  # the anchor, five entries and the marker
     await assert_is_current(reader)
-    assert changes.take_names() == {"p"} and not reader.catalog.names_by_id
+    assert changes.take_names() == {"p", "q"} and reader.catalog.demands.keys() == {"p2"}
+    assert sorted(reader.catalog.names_by_id.values()) == ["p2", "q"]
 
 
 @pytest.mark.parametrize("later_write_count", [0, 1, 3])

@@ -13,6 +13,7 @@ from refbank.replication.subscriber import LoadedVersion
 from refbank.server.archive.maintenance import ArchiveMaintenance
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, Head
+from refbank.server.cluster.catalog_log import LoggedChanges
 from refbank.server.cluster.group_choice import select_group
 from refbank.server.cluster.node_state import NodeState
 from refbank.server.scoring import host, pool_plan
@@ -41,7 +42,7 @@ def publish_versions(catalog, names, version):
         head = Head(version=version, digest=f"d{version}", next_version=0, row_count=64, **times)
         records[keys.PART_TYPES + name] = Record(msgspec.json.encode(part_type), revision)
         records[keys.HEADS + name] = Record(msgspec.json.encode(head), revision)
-    catalog.apply_logged_changes(records)
+    catalog.apply_logged_changes(LoggedChanges(records))
 
 
 @pytest.fixture

@@ -30,7 +30,7 @@ from refbank.protocol.part_type_ids import is_access_ended, is_issued_for_unknow
 from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_file import CatalogFile
-from refbank.server.cluster.catalog_log import Anchor, find_anchor
+from refbank.server.cluster.catalog_log import Anchor, LoggedChanges, find_anchor
 from refbank.server.cluster.catalog_seals import Seal, SealedContent
 from refbank.server.cluster.member_history import (
     decode_removed_members,
@@ -39,6 +39,7 @@ from refbank.server.cluster.member_history import (
 )
 from refbank.server.concurrency import ChangeSet, Signal
 from refbank.server.keyring import Keyring
+from refbank.server.mappings import apply_item_changes
 from refbank.storage.metadata import Record
 
 T = TypeVar("T")
@@ -161,6 +162,19 @@ def _list_part_type_names(catalog_keys: Iterable[str]) -> set[str]:
     return {path[2] for path in paths if len(path) > 2}
 
 
+def _select_part_type_records(
+    records: Mapping[str, Record], names: Collection[str]
+) -> dict[str, Record]:
+    if not names:
+        return {}
+    items = ((key, record) for key, record in records.items() if key.count("/") > 1)
+    return {
+        key: record
+        for key, record in items
+        if key.split("/", 3)[2] in names and _list_part_type_names([key])
+    }
+
+
 def _sort_by_revision(records: Mapping[str, Record]) -> dict[str, Record]:
     return dict(sorted(records.items(), key=lambda item: item[1].revision))
 
@@ -174,6 +188,8 @@ class CatalogUpdate(msgspec.Struct, frozen=True, kw_only=True):
     records: dict[str, Record]
     seal: Seal | None = None  # None in a file of release 0.2.0
     members_revision: int | None = None  # at `position`; None in a file from before 0.5.0
+    # Part types of which keys have been deleted. `records` has all of their remaining ones.
+    replaced_names: tuple[str, ...] = ()
     lost_revoked_ids: tuple[str, ...] = ()  # only in a node's own file; see Catalog
     # Earlier sealed catalogs that prove those revocations to a recovery. Only with all records.
     revocation_proofs: tuple[CatalogUpdate, ...] = ()
@@ -190,7 +206,7 @@ class Catalog:
         self._file, self._keyring = CatalogFile(path), keyring
         self._seal: Seal | None = None  # of the records at `position`
         self._sealed = SealedContent()  # of the last seal
-        self._unsealed_keys: set[str] | None = None  # changed since then; None after a deletion
+        self._unsealed_keys: set[str] = set()  # changed or deleted since then
         self._needs_snapshot = False  # The last update's seal was invalid.
         self._records: dict[str, Record] = {}  # in the order of their revisions
         self._change_sets: list[ChangeSet] = []
@@ -343,8 +359,10 @@ class Catalog:
         after = known[1] if known[0] == self.position[0] else 0
         newest_first = reversed(self._records.items())
         records = dict(itertools.takewhile(lambda item: item[1].revision > after, newest_first))
-        if any(key.startswith(keys.TOMBSTONES) for key in records):  # Keys have been deleted.
-            after, records = 0, dict(self._records)
+        names = _list_part_type_names(k for k in records if after and k.startswith(keys.TOMBSTONES))
+        if names and self.feature_level < FEATURE_LEVEL_0_6:
+            after, records, names = 0, dict(self._records), set()
+        records |= _select_part_type_records(self._records, names)
         if (seal := self._get_seal()) is not None and after and _STATEMENT_KEYS.isdisjoint(records):
             heads = {n: seal.heads[n] for n in _list_part_type_names(records) if n in seal.heads}
             seal = msgspec.structs.replace(seal, heads=heads)
@@ -354,6 +372,7 @@ class Catalog:
             records=records,
             seal=seal,
             members_revision=self.members_revision,
+            replaced_names=tuple(sorted(names)),
             revocation_proofs=self._revocation_proofs if known == (0, 0) else (),
         )
 
@@ -367,8 +386,7 @@ class Catalog:
             for proof in (*self._revocation_proofs, current)
             if proof.seal
             and any(
-                key.startswith(keys.REVOCATIONS)
-                for key in proof.records.keys() - new_records.keys()
+                key.startswith(keys.REVOCATIONS) for key in proof.records if key not in new_records
             )
         )
 
@@ -403,10 +421,12 @@ class Catalog:
         """Return the seal that came with the records. A storage node creates it on first use."""
         if self._seal is None and self._keyring and (key := self._keyring.signing_key):
             base, changed_keys = self._sealed, self._unsealed_keys
-            if changed_keys is None or not _STATEMENT_KEYS.isdisjoint(changed_keys):
+            if not _STATEMENT_KEYS.isdisjoint(changed_keys):
                 base, changed_keys = SealedContent(), set(self._records)
-            names = filter(self.part_types.__contains__, _list_part_type_names(changed_keys))
-            heads = {name: self._sign_head(key, name) for name in names}
+            heads = {
+                name: self._sign_head(key, name) if name in self.part_types else None
+                for name in _list_part_type_names(changed_keys)
+            }
             self._sealed = base.extend(
                 self._records,
                 changed_keys,
@@ -435,12 +455,21 @@ class Catalog:
         is_sealed = has_key or self._seal is not None
         return self.position if is_sealed and not self._needs_snapshot else (0, 0)
 
+    def _list_deleted_keys(self, update: CatalogUpdate) -> set[str]:
+        replaced = self._records
+        if update.after_revision:
+            replaced = _select_part_type_records(replaced, update.replaced_names)
+        return replaced.keys() - update.records.keys()
+
     def _merge_records(self, update: CatalogUpdate) -> Mapping[str, Record] | None:
         """Return a view of all records at the update's position, or None if it leaves a gap."""
         if update.after_revision == 0:
             return update.records
         if update.position[0] == self.position[0] and update.after_revision <= self.position[1]:
-            records = ChainMap(update.records, self._records)
+            kept = self._records
+            if deleted_keys := self._list_deleted_keys(update):
+                kept = apply_item_changes(kept, dict.fromkeys(deleted_keys))
+            records = ChainMap(update.records, kept)
             if update.members_revision in (None, get_members_revision(records)):
                 return records
         return None
@@ -459,8 +488,8 @@ class Catalog:
         is_delta = update.after_revision and self._get_seal()
         content = (self._sealed if is_delta else SealedContent()).extend(
             records,
-            update.records if is_delta else records,
-            seal.heads,
+            {*update.records, *self._list_deleted_keys(update)} if is_delta else records,
+            {**dict.fromkeys(update.replaced_names), **seal.heads},
             signs_tree=_decode_feature_level(records) >= FEATURE_LEVEL_0_6,
         )
         is_valid = content.verify_seal(self._keyring.public_key, update.position, seal)
@@ -501,14 +530,19 @@ class Catalog:
         ):
             self._announce_changes(self.part_types)
 
-    def apply_logged_changes(self, changes: dict[str, Record]) -> None:
-        """Adopt the records that the store's log has after `log_anchor`."""
-        if changes:
-            position = self.position[0], max(record.revision for record in changes.values())
-            update = CatalogUpdate(
-                position=position, after_revision=self.position[1], records=changes
-            )
-            self.apply_update(update, prevails=True)
+    def apply_logged_changes(self, changes: LoggedChanges) -> None:
+        """Adopt the writes that the store's log has after `log_anchor`."""
+        if not changes.records:
+            return
+        names = _list_part_type_names(changes.deletes)
+        records = _select_part_type_records(self._records, names) | changes.records
+        update = CatalogUpdate(
+            position=(self.position[0], max(r.revision for r in changes.records.values())),
+            after_revision=self.position[1],
+            records={key: r for key, r in records.items() if not changes.is_deleted(key, r)},
+            replaced_names=tuple(names),
+        )
+        self.apply_update(update, prevails=True)
 
     def apply_snapshot(self, records: Mapping[str, Record]) -> None:
         """Adopt the result of one read of the whole `catalog/` prefix, if it is newer."""
@@ -536,21 +570,19 @@ class Catalog:
             return
         is_same_epoch, previous_records = update.position[0] == self.position[0], self._records
         changes = {k: r for k, r in update.records.items() if previous_records.get(k) != r}
-        deleted_keys = set() if update.after_revision else previous_records.keys() - records.keys()
+        deleted_keys = self._list_deleted_keys(update)
         if deleted_keys or self._revocation_proofs:
             self._keep_revocation_proofs(records)
-        if deleted_keys or any(r.revision <= self.position[1] for r in changes.values()):
+        is_rewritten = any(record.revision <= self.position[1] for record in changes.values())
+        if is_rewritten or (deleted_keys and not update.after_revision):
             self._records, self._needs_rewrite = _sort_by_revision(records), True
         else:
             self._records = previous_records.copy()
-            for key, record in _sort_by_revision(changes).items():
+            for key in (*deleted_keys, *changes):
                 self._records.pop(key, None)
-                self._records[key] = record
+            self._records.update(_sort_by_revision(changes))
         self.position, self._seal = update.position, None
-        if deleted_keys:
-            self._unsealed_keys = None
-        elif self._unsealed_keys is not None:
-            self._unsealed_keys.update(changes)
+        self._unsealed_keys.update(changes, deleted_keys)
         changed_keys = sorted({*changes, *deleted_keys})
         previous, previous_heads = self.part_types, self.heads
         self._decode_changes(changed_keys)

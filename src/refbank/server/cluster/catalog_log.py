@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import secrets
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
@@ -44,6 +45,20 @@ class Anchor(NamedTuple):
 
 class _Entry(msgspec.Struct, frozen=True):
     puts: dict[str, bytes] | None  # None: a gap
+    deletes: tuple[str, ...] = ()  # keys and prefixes
+
+
+@dataclass
+class LoggedChanges:
+    records: dict[str, Record] = field(default_factory=dict)  # some may have been deleted since
+    deletes: dict[str, int] = field(default_factory=dict)  # the last revision of each key or prefix
+
+    def is_deleted(self, key: str, record: Record) -> bool:
+        return any(
+            revision > record.revision
+            and (key.startswith(item) if item[-1] == "/" else key == item)
+            for item, revision in self.deletes.items()
+        )
 
 
 def find_anchor(records: Mapping[str, Record], revision: int) -> Anchor | None:
@@ -58,13 +73,13 @@ def encode_logged_puts(
     puts: Mapping[str, bytes], deletes: Sequence[str], *, follows_gap: bool
 ) -> dict[str, bytes]:
     """Return `puts` with their entry. Unless `follows_gap`, the write must be conditional on
-    CATALOG_CHANGED having LOGGED_MARKER. A deletion or a large write is logged as a gap."""
+    CATALOG_CHANGED having LOGGED_MARKER. A large write is logged as a gap."""
     key = LOG_PREFIX + secrets.token_hex(8)
     puts = {**puts, LAST_ENTRY_KEY: key.encode()}
     logged = {k: value for k, value in puts.items() if k.startswith(keys.CATALOG)}
     is_gap = follows_gap or sum(map(len, logged.values())) > _MAX_ENTRY_BYTES
-    is_gap |= any(k.startswith(keys.CATALOG) for k in deletes)
-    entry = msgspec.msgpack.encode(_Entry(None if is_gap else logged))
+    logged_deletes = tuple(k for k in deletes if k.startswith(keys.CATALOG))
+    entry = msgspec.msgpack.encode(_Entry(None if is_gap else logged, logged_deletes))
     return {**puts, key: entry, keys.CATALOG_CHANGED: LOGGED_MARKER}
 
 
@@ -74,14 +89,16 @@ def list_entry_keys(records: Mapping[str, Record]) -> list[str]:
     return sorted(entry_keys, key=lambda key: records[key].revision)
 
 
-def decode_changes(records: Mapping[str, Record], anchor: Anchor) -> dict[str, Record] | None:
-    """Return the catalog records written after `anchor`, or None if the log lacks some."""
+def decode_changes(records: Mapping[str, Record], anchor: Anchor) -> LoggedChanges | None:
+    """Return the writes after `anchor`, or None if the log lacks some."""
     if not anchor.is_current_history(records):
         return None
-    changes: dict[str, Record] = {}
+    changes = LoggedChanges()
     for key in list_entry_keys(records):
         if (revision := records[key].revision) > anchor.revision:
-            if (puts := msgspec.msgpack.decode(records[key].value, type=_Entry).puts) is None:
+            entry = msgspec.msgpack.decode(records[key].value, type=_Entry)
+            if entry.puts is None:
                 return None
-            changes |= {k: Record(value, revision) for k, value in puts.items()}
+            changes.records |= {k: Record(value, revision) for k, value in entry.puts.items()}
+            changes.deletes |= dict.fromkeys(entry.deletes, revision)
     return changes

@@ -13,6 +13,7 @@ from blake3 import blake3
 from refbank.protocol.heads import SignedHead
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.signatures import SigningKey, verify_signature
+from refbank.server.mappings import apply_item_changes
 from refbank.storage.metadata import Record
 
 _BUCKET_COUNT = 256
@@ -34,14 +35,18 @@ class _DigestTree:
         self._digests = [bytes(32)] * _BUCKET_COUNT
 
     def replace_items(self, items: Mapping[tuple[str, str], object]) -> _DigestTree:
+        """None deletes an item."""
         changes: defaultdict[int, dict[tuple[str, str], bytes]] = defaultdict(dict)
         for key, item in items.items():
-            changes[zlib.crc32(key[1].encode()) % _BUCKET_COUNT][key] = _hash_object(item)
+            changes[zlib.crc32(key[1].encode()) % _BUCKET_COUNT][key] = (
+                b"" if item is None else _hash_object(item)
+            )
         tree = _DigestTree()
         tree._buckets, tree._digests = self._buckets.copy(), self._digests.copy()
         for index, leaves in changes.items():
-            bucket = tree._buckets[index] = self._buckets[index] | leaves
-            tree._digests[index] = _hash_object(sorted(bucket.items()))
+            bucket = {key: leaf for key, leaf in (self._buckets[index] | leaves).items() if leaf}
+            tree._buckets[index] = bucket
+            tree._digests[index] = _hash_object(sorted(bucket.items())) if bucket else bytes(32)
         return tree
 
     def compute_root(self) -> bytes:
@@ -65,17 +70,20 @@ class SealedContent:
         self,
         records: Mapping[str, Record],
         changed_keys: Iterable[str],
-        changed_heads: Mapping[str, SignedHead],
+        changed_heads: Mapping[str, SignedHead | None],
         *,
         signs_tree: bool,
     ) -> SealedContent:
-        """`records` are all records, which differ from these only in `changed_keys`."""
+        """`records` are all records, which differ from these only in `changed_keys`.
+
+        None in `changed_heads` deletes a head.
+        """
         items: dict[tuple[str, str], object] = {
-            ("record", key): (records[key].revision, records[key].value) for key in changed_keys
+            ("record", key): (r := records.get(key)) and (r.revision, r.value)
+            for key in changed_keys
         }
-        items |= {("head", n): (h.statement, h.signature) for n, h in changed_heads.items()}
-        heads = self.heads.copy()
-        heads.update(changed_heads)
+        items |= {("head", n): h and (h.statement, h.signature) for n, h in changed_heads.items()}
+        heads = apply_item_changes(self.heads, changed_heads)
         return SealedContent(records, heads, self.tree.replace_items(items), signs_tree)
 
     def _compute_digest(self, position: tuple[int, int], lineage_signature: str | None) -> bytes:

@@ -2,7 +2,8 @@
 
 Keys below `catalog/` are small, and reach every node through heartbeats. Each write to one also
 writes CATALOG_CHANGED, which the voting nodes poll, and most add to the log of catalog_log.py. They
-are deleted only together with a write to TOMBSTONES, after which nodes exchange the whole catalog.
+are deleted only together with a write to their part type's key in TOMBSTONES, after which nodes
+exchange all of that part type's records.
 """
 
 CATALOG = "catalog/"

@@ -31,6 +31,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [How a query reaches every shard](fan-out.md)
 - [The fleet's bottleneck as it moved](fleet-bottlenecks.md)
 - [Keeping control traffic flat](fleet-control-traffic.md)
+- [Thousands of part types](many-part-types.md)
 - [Downloads beside live parts](fleet-downloads.md)
 - [Placement under load](fleet-placement.md)
 - [The full fleet on 64 scoring cores](fleet-smaller-replicas.md)

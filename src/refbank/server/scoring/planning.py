@@ -5,14 +5,18 @@ from __future__ import annotations
 import functools
 import heapq
 import itertools
+import threading
+import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from typing import TypeVar
 
 from refbank.forks import cached_property
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster.peers import rank_members
 
+T = TypeVar("T")
 Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
@@ -30,6 +34,17 @@ MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
 _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
 _MAX_FILL_RATIO = 0.9  # of a moved bank's destination, after the move, to its source before it
 _MAX_PENDING_COUNT = 4  # unfinished loads, beyond which no replica is added for load or moved
+_BLOCK_ITEM_COUNT, _PAUSE_SECONDS = 16, 1e-5
+
+
+def _iterate_with_pauses(items: Iterable[T]) -> Iterator[T]:
+    """On a background thread, release the GIL often. A live part needs it several times, and would
+    wait 5 ms for each."""
+    is_background = threading.current_thread() is not threading.main_thread()
+    for index, item in enumerate(items, 1):
+        if is_background and index % _BLOCK_ITEM_COUNT == 0:
+            time.sleep(_PAUSE_SECONDS)
+        yield item
 
 
 @dataclass(frozen=True)
@@ -82,13 +97,15 @@ class _Planner:
     ) -> None:
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
         self._smallest_host = min(hosts, key=lambda host: host.core_count)
-        self._rankings = {d.name: rank_members(self._hosts, d.name) for d in demands}
+        self._rankings = {
+            d.name: rank_members(self._hosts, d.name) for d in _iterate_with_pauses(demands)
+        }
         self._used_bytes: Counter[Member] = Counter(used_bytes)
         self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
         self._kept = self._select_kept_holders()
         # Loaded replicas keep their memory. Otherwise those of a lost node would displace them.
         self._reserved_bytes: dict[Member, dict[str, int]] = {member: {} for member in self._hosts}
-        for demand in demands:
+        for demand in _iterate_with_pauses(demands):
             name, replica_count = demand.name, demand.part_type.settings.replica_count
             holders = [m for m in self._rankings[name] if name in self._hosts[m].loaded_counts]
             is_complete = len(self._kept[name]) >= replica_count
@@ -114,7 +131,7 @@ class _Planner:
             for member, host in self._hosts.items()
         }
         kept = {}
-        for demand in self._demands:
+        for demand in _iterate_with_pauses(self._demands):
             kept[demand.name] = holders = [
                 member
                 for member in self._rankings[demand.name]
@@ -224,7 +241,7 @@ class _Planner:
             for demand in self._demands
             for index in range(min(demand.part_type.settings.replica_count, len(self._hosts)))
         ]
-        for index, demand in sorted(requests, key=lambda request: request[0]):
+        for index, demand in _iterate_with_pauses(sorted(requests, key=lambda request: request[0])):
             members, limit = self._rankings[demand.name], MAX_DISK_OVERCOMMIT
             if self._keep_replica(demand):
                 continue
@@ -258,7 +275,7 @@ class _Planner:
 
     def _compute_utilizations(self) -> dict[Member, float]:
         utilizations = dict.fromkeys(self._hosts, 0.0)
-        for demand in self._demands:
+        for demand in _iterate_with_pauses(self._demands):
             for member, shards in self.plan[demand.name].items():
                 fraction = len(shards) / demand.part_type.shard_count
                 utilizations[member] += fraction * self._compute_share(demand, member)
@@ -329,7 +346,7 @@ class _Planner:
 
     def _move_replica(self, demands: Sequence[Demand]) -> bool:
         for source in sorted(self._hosts, key=lambda m: (-self._compute_fill(m), m.node_id)):
-            for demand in demands:
+            for demand in _iterate_with_pauses(demands):
                 assignment = self.plan[demand.name]
                 is_whole = len(assignment.get(source, ())) == demand.part_type.shard_count
                 if is_whole and (destination := self._find_destination(demand, source)):
@@ -343,7 +360,7 @@ class _Planner:
         """Move idle banks off nodes that exceed their budgets, and to new nodes that rank first."""
         demands = [
             demand
-            for demand in sorted(self._demands, key=lambda demand: demand.core_count)
+            for demand in _iterate_with_pauses(sorted(self._demands, key=lambda d: d.core_count))
             if self._kept[demand.name]
             and not self._is_worth_another_replica(demand, len(self.plan[demand.name]))
         ]

@@ -59,8 +59,6 @@ and at 10 a second on a node they seldom overlap, so a shared one would mostly a
 A merge starts when the copy of a tail entry arrives, and an idle bank's lone upload waits for no second
 one. A first version still waits for a pause, or an import would be split after its first upload.
 
-RESULTS
-
 ## What still grows with the count
 
 - etcd's verification reads every key each 30 s. It is a safety check, so its interval stays.

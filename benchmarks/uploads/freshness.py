@@ -4,7 +4,8 @@
 
 The bank is full. By default it gets 4,000 rows every 1.5 s, as from 2,400 stations that sync
 hourly. Stations approve a part and sync at random moments, and another one judges parts on its own
-replica. The time ends with its first verdict in a version that lists the approval.
+replica. The time ends with its first verdict in a version that lists the approval. For an idle part
+type, pass `--interval-seconds 0 --writer-count 1`.
 """
 
 import argparse
@@ -30,7 +31,6 @@ from refbank import Station
 from refbank.simulation.mixture import DIMENSION
 
 UPLOAD_ROW_COUNT, PATCH_COUNT, FILL_ROW_COUNT = 4000, 800, 48_000
-WRITER_COUNT = 4
 WARMUP_SECONDS = 15.0
 
 
@@ -74,7 +74,7 @@ def run_trials(cluster, options, directory):
         durations, rng = [], random.Random(index)
         with open_station(f"writer{index}", thread_count=2) as writer:
             time.sleep(WARMUP_SECONDS)
-            for _ in range(options.trial_count // WRITER_COUNT):
+            for _ in range(options.trial_count // options.writer_count):
                 time.sleep(rng.uniform(0, 8))
                 approved, judged, started_at = create_part(), create_part(), time.monotonic()
                 writer.add_approved_patches(approved)
@@ -89,20 +89,22 @@ def run_trials(cluster, options, directory):
     with open_station("reader", thread_count=4, scoring="local") as reader:
         reader.wait_until_ready()
         reader.calibrate_threshold([create_part() for _ in range(99)], allow_young_bank=True)
-        with ThreadPoolExecutor(WRITER_COUNT + 1) as pool:
+        with ThreadPoolExecutor(options.writer_count + 1) as pool:
             load = pool.submit(send_uploads, client, options, stream_indices, stopped)
             try:
-                durations = np.concatenate(list(pool.map(approve_parts, range(WRITER_COUNT))))
+                durations = np.concatenate(
+                    list(pool.map(approve_parts, range(options.writer_count)))
+                )
             finally:
                 stopped.set()
     logs = [cluster.get_log_path(index).read_text() for index in range(NODE_COUNT)]
     seconds = [float(s) for log in logs for s in re.findall(r'"merge_seconds":([0-9.]+)', log)]
-    print(f"{len(seconds)} versions, whose merges took a median of {np.median(seconds):.1f} s")
+    print(f"{len(seconds)} versions, whose merges took a median of {np.median(seconds):.2f} s")
     if latencies := load.result():
         print(f"acknowledgements: median {np.median(latencies):.1f} s, max {max(latencies):.1f} s")
     print(
-        f"approval to verdict, {len(durations)} trials: median {np.median(durations):.1f} s, "
-        f"max {durations.max():.1f} s"
+        f"approval to verdict, {len(durations)} trials: median {np.median(durations):.2f} s, "
+        f"max {durations.max():.2f} s"
     )
 
 
@@ -115,6 +117,7 @@ def main():
     parser.add_argument("--capacity", type=int, default=100_000)
     parser.add_argument("--interval-seconds", type=float, default=1.5, help="0: no other uploads")
     parser.add_argument("--trial-count", type=int, default=12)
+    parser.add_argument("--writer-count", type=int, default=4, help="stations that approve")
     options = parser.parse_args()
     with open_pinned_cluster(options) as (cluster, _), tempfile.TemporaryDirectory() as directory:
         run_trials(cluster, options, Path(directory))

@@ -42,18 +42,19 @@ class ArchiveMaintenance:
 
     async def _maintain_archive(self, name: str) -> None:
         try:
-            async with self._slots:
-                self._due_names.pop(name, None)
-                if self._archives.is_stored(name):
-                    archive = await self._archives.open_archive(name)
-                    await archive.maintain_archive(functools.partial(self._may_collect, name))
+            while name in self._due_names:
+                async with self._slots:
+                    self._due_names.pop(name)
+                    if self._archives.is_stored(name):
+                        archive = await self._archives.open_archive(name)
+                        await archive.maintain_archive(functools.partial(self._may_collect, name))
         except Exception:
             self._due_names[name] = None
             await asyncio.sleep(MAINTENANCE_SECONDS)
             raise
 
     def _start_maintenance(self, name: str) -> None:
-        self._due_names[name] = None  # A running task may have missed the change.
+        self._due_names[name] = None  # A running task then repeats its work.
         maintain = functools.partial(self._maintain_archive, name)
         self._tasks.start_task(f"maintenance of {name}", maintain)
 

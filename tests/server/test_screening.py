@@ -148,3 +148,37 @@ async def test_a_long_history_is_sampled_and_its_reference_reused_until_a_retrac
     ledger = await node.ingest.read_ledger(list_upload_keys(upload))
     assert await screen.find_hold_reason(upload, create_rows(200, 9), ledger) is None
     assert "unlike" in await screen.find_hold_reason(upload, 1000 * create_rows(200, 9), ledger)
+
+
+async def test_a_node_without_time_for_references_reuses_one_but_not_for_a_hold(nodes, create_rows):
+    async def submit_rows(station_id, rows, **options):
+        query = ContributionQuery(station_id=station_id, sequence=1, **options)
+        return await node.ingest.submit_contribution(query, rows)
+
+    screen = (node := nodes[0]).ingest._screens.get_screen(node.archive)
+    await submit_rows("a", create_rows(500, 1), skip_review=True)
+    await node.publish_version()
+    snapshot = await screen._update_snapshot(with_tail=False)
+    screen._budget.record_use(10**6)
+    await submit_rows("b", create_rows(100, 2))
+    await node.publish_version()
+    await submit_rows("c", create_rows(100, 3))
+    assert screen._snapshot is snapshot
+    with pytest.raises(HeldForReviewError):
+        await submit_rows("d", 1000 * create_rows(100, 4))
+    assert (screen._snapshot.vector_count, screen._snapshot.tail.row_count) == (600, 100)
+
+
+async def test_the_least_recently_used_references_are_dropped(nodes, create_rows, monkeypatch):
+    await nodes[0].ingest.submit_contribution(
+        ContributionQuery(station_id="a", sequence=1), create_rows(500, 1)
+    )
+    screens = screening.Screens(None)
+    first, second = (screens.get_screen(node.archive) for node in nodes[:2])
+    for screen in first, second:
+        await screen._update_snapshot(with_tail=True)
+    monkeypatch.setattr(screening, "_MAX_CACHED_BYTES", first.reference_bytes)
+    screens.get_screen(nodes[0].archive)
+    screens.get_screen(nodes[2].archive)
+    assert screens.get_screen(nodes[0].archive) is first
+    assert screens.get_screen(nodes[1].archive) is not second

@@ -11,8 +11,16 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from refbank.coreset.members import MemberTable, sort_ids
-from refbank.coreset.state import Assignments, CoverageState, Indices, Members, Run, RunWriter
+from refbank.coreset.members import MemberTable
+from refbank.coreset.state import (
+    Assignments,
+    CoverageState,
+    Indices,
+    Members,
+    Run,
+    RunWriter,
+    sort_ids,
+)
 from refbank.errors import RefbankError
 
 MAX_RUN_SIZE = 1 << 23

@@ -5,22 +5,10 @@ from __future__ import annotations
 import numpy as np
 
 from refbank.coreset.greedy import find_largest
-from refbank.coreset.state import Indices, Members
+from refbank.coreset.state import Indices, Members, sort_ids
 from refbank.vectors import VectorIds
 
 _SAMPLE_STRIDE = 64
-
-
-def sort_ids(vector_ids: VectorIds) -> tuple[VectorIds, Indices]:
-    """Return the ascending `vector_ids`, and the original index of each. The sort is stable."""
-    index_bits = len(vector_ids).bit_length()
-    if int(vector_ids.max(initial=0)).bit_length() + index_bits > 63:
-        indices = np.argsort(vector_ids, kind="stable")
-        return vector_ids[indices], indices
-    # Sorting both as one int64 is five times as fast as `argsort`.
-    keys = vector_ids << index_bits | np.arange(len(vector_ids))
-    keys.sort()
-    return keys >> index_bits, keys & (1 << index_bits) - 1
 
 
 class MemberTable:
@@ -64,7 +52,7 @@ class MemberTable:
         slots, self._free_slots = np.split(self._free_slots, [row_count])
         self._write_rows(slots, rows)
         slots = np.append(self._lookups[1][1], slots)
-        slots = slots[np.argsort(self.columns.vector_ids[slots])]
+        slots = slots[sort_ids(self.columns.vector_ids[slots])[1]]
         slots = slots[(self.columns.vector_ids[slots] >= 0) & (np.diff(slots, prepend=-1) != 0)]
         self._lookups[1] = (self.columns.vector_ids[slots], slots)
 

@@ -14,10 +14,30 @@ from refbank.vectors import Distances, VectorIds
 Indices = NDArray[np.int64]
 
 
+_MIN_SORTED_COUNT = 2**16
+
+
+def sort_ids(vector_ids: VectorIds) -> tuple[VectorIds, Indices]:
+    """Return the ascending `vector_ids`, and the original index of each. The sort is stable."""
+    index_bits = len(vector_ids).bit_length()
+    if int(vector_ids.max(initial=0)).bit_length() + index_bits > 63:
+        indices = np.argsort(vector_ids, kind="stable")
+        return vector_ids[indices], indices
+    # Sorting both as one int64 is five times as fast as `argsort`.
+    keys = vector_ids << index_bits | np.arange(len(vector_ids))
+    keys.sort()
+    return keys >> index_bits, keys & (1 << index_bits) - 1
+
+
 def find_positions(sorted_ids: VectorIds, ids: VectorIds) -> Indices:
     """Return the position of each of `ids` in the ascending `sorted_ids`; -1 if it is absent."""
     if len(sorted_ids) == 0:
         return np.full(len(ids), -1)
+    if min(len(sorted_ids), len(ids)) > _MIN_SORTED_COUNT and (ids[1:] < ids[:-1]).any():
+        keys, order = sort_ids(ids)  # Ascending keys avoid most cache misses.
+        positions = np.empty(len(ids), np.int64)
+        positions[order] = find_positions(sorted_ids, keys)
+        return positions
     positions = np.searchsorted(sorted_ids[:-1], ids)
     return np.where(sorted_ids[positions] == ids, positions, -1)
 

@@ -232,6 +232,17 @@ def test_service_syncs_by_itself_and_keeps_its_state(service, line):
     assert line.compute_distances(patches).max() == 0
 
 
+def test_service_follows_stable_unless_its_file_names_latest(service, line, encode_npy):
+    stable_version = line.publish_vectors(line.sample_patches(500))
+    line.client.set_promotion_policy(line.part_type, "manual")
+    head_version = line.publish_vectors(line.sample_patches(20))
+    parts = np.stack(line.sample_parts(19))
+    for setting, version in (("", stable_version), ("channel = 'latest'", head_version)):
+        with service.run_process(setting):
+            service.call("/v1/calibrate", encode_npy(parts), false_reject_rate=0.05)
+            assert service.call("/v1/inspect", encode_npy(parts[0]))["version"] == version
+
+
 def test_service_uses_tls_with_a_certificate(service, line):
     bundle = LocalCluster(line.directory / "unstarted", 1, tls=True)
     directory = bundle.get_config_path(0).parent
@@ -295,6 +306,7 @@ def test_file_offers_every_option_of_station(tmp_path):
         ("sync_interval = 5", "sync_interval"),
         ("sync_interval_seconds = nan", "sync_interval_seconds"),
         ("scoring = 'replica'", "scoring"),
+        ("channel = 'beta'", "channel"),
     ],
 )
 def test_invalid_setting_is_named(tmp_path, text, message):

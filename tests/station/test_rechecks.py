@@ -1,13 +1,19 @@
 """Which stored patches a sync scores again, and which rows cover them."""
 
+import threading
+
 import numpy as np
 import pytest
 
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
-from refbank.station.contributions import recheck, working_set
+from refbank.search import ExactIndex, search_indexes
+from refbank.station.contributions import background_threads, recheck, summary, working_set
+from refbank.station.part_type_client import PartTypeClient
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
+
+from .test_contributions import count_rows, create_points
 
 
 @pytest.fixture(scope="module")
@@ -17,10 +23,6 @@ def cluster(tmp_path_factory):
     with LocalCluster(directory / "cluster", 1, environment=environment) as cluster:
         cluster.failpoint_directory = directory
         yield cluster
-
-
-def count_rows(receipts):
-    return sum(receipt.row_count for receipt in receipts)
 
 
 @pytest.mark.usefixtures("line_on_each_path")
@@ -185,3 +187,61 @@ def test_no_radius_is_reused_that_rests_on_an_unacknowledged_upload(
         line.publish_vectors(line.sample_patches(1))
         assert line.sync_station(station)
         assert sum(scored_counts) >= station.get_state().waiting_patch_count > 60
+
+
+def test_second_rows_are_searched_only_once_the_backlog_leaves_a_budget(line, monkeypatch):
+    searched_counts, score_patches = [], PartTypeClient.score_background_patches
+
+    def count_second_searches(bank, patches, version=None, excluded_ids=None, *arguments):
+        searched_counts.append(len(patches) * (np.ndim(excluded_ids) == 1))
+        return score_patches(bank, patches, version, excluded_ids, *arguments)
+
+    monkeypatch.setattr(PartTypeClient, "score_background_patches", count_second_searches)
+    line.create_part_type(capacity=20)
+    line.publish_vectors(create_points(line, *[(10 * index, 0) for index in range(20)]))
+    with line.open_station(upload_vectors_per_hour=1) as station:
+        station.add_approved_patches(create_points(line, (1000, 0), (0, 900), (0, -500)))
+        line.sync_station(station)
+        station.add_approved_patches(line.export_bank()[:10] + 1)
+        line.sync_station(station)
+        assert station.get_state().waiting_patch_count == 1 and sum(searched_counts) == 0
+    with line.open_station(upload_vectors_per_hour=100) as station:
+        station.add_approved_patches(create_points(line, (-9000, 0)))
+        line.sync_station(station)
+    assert sum(searched_counts) >= 10
+
+
+def test_a_pass_goes_on_while_its_order_is_exact(line, monkeypatch):
+    pool_sizes, select_from_pool = [], summary.Candidates._select_from_pool
+
+    def count_passes(candidates, pool, *arguments):
+        pool_sizes.append(len(pool))
+        return select_from_pool(candidates, pool, *arguments)
+
+    monkeypatch.setattr(summary, "choose_pool_size", lambda *_: 320)
+    monkeypatch.setattr(summary.Candidates, "_select_from_pool", count_passes)
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(1))
+    far_patches = np.random.default_rng(0).normal(0, 100, (100, line.DIMENSION)).astype(np.float32)
+    with line.open_station(upload_vectors_per_hour=100) as station:
+        station.add_approved_patches(np.concatenate([line.sample_patches(2000), far_patches]))
+        line.sync_station(station)
+    assert len(pool_sizes) == 1 and pool_sizes[0] <= 320
+    assert line.compute_distances(far_patches).max() == 0
+
+
+def test_a_summary_searches_in_slices_that_yield_to_live_parts(monkeypatch):
+    yield_threads = []
+    monkeypatch.setattr(
+        background_threads,
+        "yield_to_live_searches",
+        lambda: yield_threads.append(threading.current_thread().name),
+    )
+    monkeypatch.setattr(background_threads, "_SLICE_SECONDS", 1e-6)
+    rows = np.random.default_rng(0).normal(size=(6000, 64)).astype(np.float32)
+    index = ExactIndex.build(rows[500:])
+    with background_threads.use_background_threads(2):
+        distances, _ = search_indexes([index], rows[:500], thread_count=2)
+    np.testing.assert_array_equal(distances, search_indexes([index], rows[:500])[0])
+    assert len(yield_threads) > 2
+    assert all(name.startswith("refbank-summary") for name in yield_threads)

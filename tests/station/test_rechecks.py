@@ -245,3 +245,23 @@ def test_a_summary_searches_in_slices_that_yield_to_live_parts(monkeypatch):
     np.testing.assert_array_equal(distances, search_indexes([index], rows[:500])[0])
     assert len(yield_threads) > 2
     assert all(name.startswith("refbank-summary") for name in yield_threads)
+
+
+@pytest.mark.parametrize("has_copies", [False, True])
+def test_a_large_selection_is_divided_into_groups_of_batches(line, monkeypatch, has_copies):
+    monkeypatch.setattr(working_set, "MAX_UNDIVIDED_COUNT", 100)
+    monkeypatch.setattr(working_set, "GROUP_VECTOR_COUNT", 30)
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(1))
+    # The second of the three groups has the largest radius.
+    batches = [line.sample_patches(20) * (9 if index % 3 == 1 else 1) for index in range(24)]
+    batches = batches[:1] * 24 if has_copies else batches
+    with line.open_station(upload_vectors_per_hour=90) as station:
+        for batch in batches:
+            station.add_approved_patches(batch)
+        receipts = line.sync_station(station)
+        waiting_count = station.get_state().waiting_patch_count
+    expected = ([20], 0) if has_copies else ([30, 30, 30], 390)
+    assert ([receipt.row_count for receipt in receipts], waiting_count) == expected
+    radius = line.compute_distances(np.concatenate(batches)).max()
+    assert radius <= read_residual_radius(line, receipts[-1])

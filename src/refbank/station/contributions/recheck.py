@@ -66,7 +66,7 @@ def invalidate_covers(
         # Rounded like the stored distances, so that comparisons agree in either precision.
         properties.filter_threshold = float(np.float32(head.filter_threshold if head else 0.0))
         if is_lost:
-            properties.newest_version = None
+            properties.newest_version = properties.covering_entry_ids = None
 
 
 def uncover_reapproved_patches(

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Iterator
 
 import numpy as np
@@ -15,7 +16,7 @@ from refbank.station.contributions.redundant_patches import (
 )
 from refbank.station.contributions.reference_set import PatchOrigins, ReferenceSet
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
-from refbank.station.contributions.working_set import WorkingSet, choose_working_set
+from refbank.station.contributions.working_set import WorkingSet, choose_working_set, split_batches
 from refbank.station.database import Database
 from refbank.vectors import Vectors
 
@@ -39,7 +40,8 @@ class Summarizer:
         properties = self._database.read_properties()
         acknowledged_ids = {e.entry_id for e in self._outbox.list_entries() if e.receipt}
         covering_ids = properties.covering_entry_ids
-        if covering_ids is None or not acknowledged_ids.issuperset(covering_ids):
+        is_valid = covering_ids is not None and acknowledged_ids.issuperset(covering_ids)
+        if not is_valid and self._reference_set.read_summaries():
             return WorkingSet(array_ids)
         return choose_working_set(
             self._reference_set,
@@ -48,18 +50,21 @@ class Summarizer:
             available_count,
         )
 
-    def _read_kept_points(self, checked_version: int, is_offline: bool) -> Iterator[Vectors]:
+    def _read_kept_points(
+        self, checked_version: int, is_offline: bool, last_entry_id: float
+    ) -> Iterator[Vectors]:
         """Yield the station's own points that cover patches, in groups of about POOL_BYTES.
 
         Online, these are the entries that `checked_version` does not list. Once it does, only
         the bank covers: a kept point that is not a bank row would double the radius. Offline,
         the newest listed entries stand in for the bank. Rows that await a review cover nothing.
+        Entries after `last_entry_id` are omitted.
         """
         listed_bytes_left = POOL_BYTES if is_offline else 0
         quarantined_ids = self._reference_set.list_quarantined_batch_ids()
         group: list[Vectors] = []
         for entry in reversed(self._outbox.list_entries()):
-            if entry.awaits_review():
+            if entry.awaits_review() or entry.entry_id > last_entry_id:
                 continue
             if entry.version is not None and entry.version <= checked_version:
                 if listed_bytes_left <= 0:
@@ -108,13 +113,44 @@ class Summarizer:
     def summarize_patches(
         self, working_set: WorkingSet, available_count: int, delivery: Delivery, *, is_offline: bool
     ) -> int:
-        """Select up to `available_count` patches, farthest first, and return their count."""
+        """Select up to `available_count` patches, and return their count."""
+        reference_set, groups = self._reference_set, [working_set.array_ids]
+        if working_set.has_valid_radii and not is_offline:
+            threshold = self._database.read_properties().filter_threshold
+            groups = split_batches(reference_set, groups[0], threshold, available_count)
+        last_entry_id: float = max((e.entry_id for e in self._outbox.list_entries()), default=0)
+        selected_count = 0
+        for index, array_ids in enumerate(groups):
+            other_ids = set(working_set.array_ids).difference(array_ids)
+            radii = (
+                r for key, (_, r) in reference_set.read_summaries().items() if key in other_ids
+            )
+            other_radius = max([working_set.deferred_radius or 0.0, *radii])
+            max_count = (available_count - selected_count) // (len(groups) - index)
+            count = self._summarize_group(
+                array_ids, max_count, other_radius, last_entry_id, delivery, is_offline
+            )
+            selected_count += count
+            if count < max_count:  # Its points cover all of its patches, and probably others too.
+                last_entry_id = math.inf
+        return selected_count
+
+    def _summarize_group(
+        self,
+        array_ids: list[int],
+        available_count: int,
+        other_radius: float,
+        last_entry_id: float,
+        delivery: Delivery,
+        is_offline: bool,
+    ) -> int:
+        """Select farthest first. `other_radius` is the residual radius of all other segments."""
         database, reference_set = self._database, self._reference_set
         properties = database.read_properties()
         if properties.dimension is None:
             return 0
         threshold, dimension = properties.filter_threshold, properties.dimension
-        new_count, array_ids = reference_set.count_unsummarized_patches(), working_set.array_ids
+        new_count, version = reference_set.count_unsummarized_patches(), properties.checked_version
         candidates, selected_count = None, 0
         while selected_count < available_count and not self._is_outbox_full():
             if candidates is None:
@@ -122,7 +158,8 @@ class Summarizer:
                 candidates = Candidates(
                     reference_set, array_ids, threshold, dimension, self._thread_count
                 )
-                for points in self._read_kept_points(properties.checked_version, is_offline):
+                last_entry_id = math.inf if selected_count else last_entry_id
+                for points in self._read_kept_points(version, is_offline, last_entry_id):
                     candidates.cover_with(points)
                 uncovered = candidates.find_uncovered()
             max_count = min(available_count - selected_count, POOL_BYTES // (4 * dimension))
@@ -131,7 +168,7 @@ class Summarizer:
                 if self.exclude_held(array_ids) != array_ids:
                     candidates = None  # A concurrent approval has made an earlier one unconfirmed.
                     continue
-                radius = max(candidates.record_selection(), working_set.deferred_radius or 0.0)
+                radius = max(candidates.record_selection(), other_radius)
                 if len(vectors) and threshold > 0 and not is_offline:
                     required_count = selected_count + len(vectors)
                     redundant = list(

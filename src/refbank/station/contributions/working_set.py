@@ -6,6 +6,7 @@ journal/station-backlog.md has the measurements behind the constants.
 
 from __future__ import annotations
 
+import itertools
 import math
 from dataclasses import dataclass
 
@@ -17,6 +18,9 @@ _DUE_PATCH_SHARE = 1 / 24  # of all due ones, so that each has its turn within a
 MIN_PATCH_COUNT = 16_384
 # With few new patches, waiting ones make up this many candidates for each vector of the budget.
 _CANDIDATES_PER_VECTOR = 3
+MAX_UNDIVIDED_COUNT = 2**17  # candidates
+GROUP_VECTOR_COUNT = 16_384  # selected from each group; a station with small parts selects as many
+_MIN_GROUP_BATCH_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -26,6 +30,7 @@ class WorkingSet:
     deferred_radius: float | None = None
     # False while waiting patches fill the budget, which leaves none for redundant patches.
     measures_risks: bool = True
+    has_valid_radii: bool = False  # The segments' stored residual radii are known to be bounds.
 
 
 @dataclass(frozen=True, order=True)
@@ -73,4 +78,24 @@ def choose_working_set(
         [array_id for array_id in array_ids if array_id not in deferred_radii],
         max(deferred_radii.values(), default=None),
         measures_risks,
+        has_valid_radii=True,
     )
+
+
+def split_batches(
+    reference_set: ReferenceSet, array_ids: list[int], threshold: float, available_count: int
+) -> list[list[int]]:
+    """Return groups of whole batches, to be summarized one at a time. Usually there is one.
+
+    The cost of a selection grows with the product of its candidates and its size. One that ends at
+    its budget gains little from the points of other parts, so a large one is divided.
+    """
+    batches, uncovered_count = dict[int, list[int]](), 0
+    for segment in reference_set.read_segments(array_ids):
+        batches.setdefault(segment.batch_id, []).append(segment.array_id)
+        uncovered_count += len(segment.find_withheld(threshold))
+    if uncovered_count <= max(MAX_UNDIVIDED_COUNT, 2 * available_count):
+        return [array_ids]
+    count = min(round(available_count / GROUP_VECTOR_COUNT), len(batches) // _MIN_GROUP_BATCH_COUNT)
+    items = list(batches.values())
+    return [sorted(itertools.chain(*items[i::count])) for i in range(count)] or [array_ids]

@@ -14,6 +14,7 @@ To measure another release, run this file with that release's `src` directory as
 
 import argparse
 import contextlib
+import functools
 import heapq
 import itertools
 import math
@@ -24,15 +25,18 @@ import threading
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import psutil
 
 from benchmarks.cluster import add_bank_options, create_scenario, open_cluster
 from benchmarks.scoring.rate_banks import Banks
+from benchmarks.scoring.rate_faults import FAULT_NAMES, FaultTrials
 from benchmarks.scoring.rate_load import LINE_SIZE, OpenLoad, schedule_lines
 from refbank.search import ExactIndex
 from refbank.simulation.exactness import check_answers
 from refbank.simulation.report import compute_percentiles
+from refbank.testing.waiting import wait_until
 
 MAX_P99_MS = 100.0
 RATE_STEP, RATE_RESOLUTION = 1.3, 1.05
@@ -163,6 +167,9 @@ def parse_options():
     parser.add_argument("--initial-rate", type=float, help="default: 30%% of the bare search's")
     parser.add_argument("--rates", type=float, nargs="+", help="try only these rates")
     parser.add_argument("--overload", action="store_true", help="also offer 4 times the peak")
+    parser.add_argument(
+        "--faults", nargs="+", choices=FAULT_NAMES, default=[], help="at 70%% of the sustained rate"
+    )
     parser.add_argument("--fill-only", action="store_true", help="build the banks, and exit")
     parser.add_argument("--skip-scan", action="store_true", help="omit the float64 scan")
     parser.set_defaults(tls=True)
@@ -186,6 +193,16 @@ def fill_banks(options, banks, thread_count):
     return np.load(path)
 
 
+def replicate_everywhere(client, node_count):
+    """Replicas would follow the demand, but only after several trials."""
+    for part_type in client.list_part_types():
+        settings = msgspec.structs.replace(part_type.settings, replica_count=max(node_count, 2))
+        client.configure_part_type(part_type.name, settings)
+    wait_until(
+        lambda: all(p.live_replica_count == node_count for p in client.get_status().part_types), 600
+    )
+
+
 def measure_rate(options, banks, search_seconds, cores):
     """Return the figures, and a message for each wrong answer."""
     size, core_count = options.cores_per_node, options.node_count * options.cores_per_node
@@ -200,8 +217,8 @@ def measure_rate(options, banks, search_seconds, cores):
         with OpenLoad(admin, config, banks, cores[core_count:]) as load:
             process_ids = map(cluster.get_process_id, range(cluster.node_count))
             trials = Trials(load, process_ids, options.trial_seconds)
-            for _ in range(1 if options.node_count == 1 else 3):  # Replicas follow the demand.
-                trials.run_trial(0.8 * initial_rate, "warm-up")
+            replicate_everywhere(admin, cluster.node_count)
+            trials.run_trial(0.8 * initial_rate, "warm-up")
             with run_merges(admin, banks) as versions:
                 if options.rates:
                     rate = max([0.0, *filter(trials.run_trial, options.rates)])
@@ -211,6 +228,9 @@ def measure_rate(options, banks, search_seconds, cores):
                     share, p99_ms = trials.measure_overload(rate or initial_rate)
                     figures = {"overload_share": share, "overload_p99_ms": p99_ms}
                 version_count = len(versions)
+            for name in options.faults:
+                fault_trials = FaultTrials(cluster, load, banks, rate or max(trials.results))
+                figures |= fault_trials.measure_fault(name, functools.partial(run_merges, admin))
         violations = load.violations
         for name, answers in () if options.skip_scan else load.answers.items():
             violations += check_answers(admin, name, answers, len(cores) - core_count)

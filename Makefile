@@ -9,13 +9,14 @@ BANK_DIRECTORY ?=
 BIN := .venv/bin
 # One for each core, within the memory; see tests/plugins/scheduling.py.
 WORKER_COUNT ?= auto
-PYTEST := $(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadgroup --no-loadscope-reorder
+PYTEST = $(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadgroup --no-loadscope-reorder
 # The tests start thousands of Python processes, which would each compile the source.
 unexport PYTHONDONTWRITEBYTECODE
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm benchmark lint
-.PHONY: benchmark-rate install etcd chromium fault-tools kernels bytecode previous-release clean
+.PHONY: test-free-threaded benchmark-rate
+.PHONY: install etcd chromium fault-tools kernels bytecode previous-release clean
 
 demo: install
 	$(BIN)/refbank demo
@@ -26,7 +27,7 @@ test:
 pytest: etcd chromium fault-tools kernels bytecode previous-release
 	$(PYTEST) --compiled $(PYTEST_ARGUMENTS)
 
-COMPILE_KERNELS := $(BIN)/python -P -c \
+COMPILE_KERNELS = $(BIN)/python -P -c \
   'from refbank.deployment.processes import warm_kernel_cache; warm_kernel_cache()'
 
 kernels: .venv/installed-test
@@ -97,6 +98,24 @@ $(CONDA_DIRECTORY)/installed: pyproject.toml
 	scripts/provide-conda-python $(CONDA_DIRECTORY)
 	$(CONDA_DIRECTORY)/bin/python -m pip install --quiet --disable-pip-version-check \
 	  --editable . pytest pytest-timeout hypothesis
+	touch $@
+
+# The interpreter for nodes. `make test-free-threaded FREE_THREADED_TESTS=tests` runs all tests.
+FREE_THREADED_DIRECTORY ?= .tools/free-threaded
+FREE_THREADED_TESTS ?= tests/server tests/test_interpreter.py tests/test_thread_pool.py \
+  tests/faults/test_short_campaign.py::TestNodeCrashes \
+  tests/faults/test_short_campaign.py::TestLargerBanks
+
+test-free-threaded: BIN := $(FREE_THREADED_DIRECTORY)/bin
+test-free-threaded: $(FREE_THREADED_DIRECTORY)/installed etcd
+	$(COMPILE_KERNELS)
+	$(PYTEST) -p no:cacheprovider $(FREE_THREADED_TESTS) $(PYTEST_ARGUMENTS)
+
+$(FREE_THREADED_DIRECTORY)/installed: pyproject.toml
+	rm -rf $(FREE_THREADED_DIRECTORY)
+	PYTHON=$(PYTHON) scripts/provide-free-threaded-python $(FREE_THREADED_DIRECTORY)
+	$(FREE_THREADED_DIRECTORY)/bin/python -m pip install --quiet --disable-pip-version-check \
+	  --editable . pytest pytest-timeout pytest-xdist hypothesis
 	touch $@
 
 test-alerts: export PATH := $(PATH):$(CURDIR)/.tools/prometheus/root/usr/bin

@@ -17,6 +17,7 @@ from concurrent.futures import Executor, Future
 from typing import Any, ParamSpec, TypeVar
 
 from refbank.forks import reset_after_forks
+from refbank.interpreter import wait_for_item
 from refbank.interrupts import make_interruptible
 
 P = ParamSpec("P")
@@ -45,7 +46,7 @@ class _Workers:
         self.tasks.put(None)  # for the next thread
 
     def _run_next_task(self) -> bool:
-        if (task := self.tasks.get()) is None:
+        if (task := wait_for_item(self.tasks)) is None:
             return False
         future, call = task
         finish: Callable[[], None] | None = None

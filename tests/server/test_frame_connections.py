@@ -73,7 +73,7 @@ def encode_frame(header, body):
     return struct.pack("<II", len(header), len(body)) + body + header
 
 
-@pytest.fixture(params=["plain", "openssl", "ssl"])
+@pytest.fixture(params=["plain", "openssl", "openssl without readers", "ssl"])
 def open_link(request, tmp_path, monkeypatch):
     create_stream, context = Stream, None
     if request.param != "plain":
@@ -89,7 +89,7 @@ def open_link(request, tmp_path, monkeypatch):
         create_stream = openssl.create_tls_factory(*paths[:2])
         assert (create_stream.func is PythonTlsStream) == (request.param == "ssl")
         context = ssl.create_default_context(cafile=paths[2])
-    dispatcher = Dispatcher(3)
+    dispatcher = Dispatcher(0 if "without readers" in request.param else 3)
     dispatcher.start()
     with contextlib.ExitStack() as stack:
         stack.callback(dispatcher.stop)

@@ -15,7 +15,7 @@ async def test_the_backlog_of_the_last_frame_expires():
         workers.record_inflow(700, 5.0)
         assert workers.answer_probe(("station", "live")).is_full
         await service.supervise_threads()
-        service.dispatcher.call_soon((is_done := threading.Event()).set)
+        service.dispatchers.select_dispatcher().call_soon((is_done := threading.Event()).set)
         await asyncio.to_thread(is_done.wait)
         assert not workers.answer_probe(("station", "live")).is_full
     finally:

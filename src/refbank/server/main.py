@@ -13,8 +13,8 @@ import signal
 import socket
 import sys
 from collections.abc import AsyncIterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 import uvloop
@@ -22,6 +22,7 @@ from aiohttp import web
 from threadpoolctl import threadpool_limits
 
 from refbank.concurrency import log_loop_error
+from refbank.interpreter import IS_FREE_THREADED
 from refbank.server.api.application import create_application
 from refbank.server.api.connections import Connection, ConnectionRegistry
 from refbank.server.cluster.spares import apply_assigned_roles
@@ -36,6 +37,7 @@ from refbank.server.rejoin.tasks import run_until_first_ends
 from refbank.system.files import lock_directory
 from refbank.system.memory import reuse_request_buffers
 from refbank.system.sockets import create_listener
+from refbank.thread_pool import ThreadPool
 
 _DRAIN_SECONDS = 1.0
 _IO_THREAD_COUNT = 64
@@ -51,7 +53,9 @@ def _configure_process() -> None:
     with contextlib.suppress(OSError, ValueError):
         resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
     reuse_request_buffers()
-    gc.set_threshold(2000, 10, 100)  # A full collection takes 50 ms with 1,000 connections.
+    # A full collection stops all threads, for 50 ms with 1,000 connections. Without a GIL, each one
+    # is full: it follows 40 times this many new objects, or fewer if the memory has grown by 10%.
+    gc.set_threshold(25_000 if IS_FREE_THREADED else 2000, 10, 100)
 
 
 @contextlib.asynccontextmanager
@@ -104,7 +108,7 @@ async def _serve_requests(config: NodeConfig) -> bool:
     """Return whether the node must restart."""
     loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
     loop.set_exception_handler(log_loop_error)
-    loop.set_default_executor(ThreadPoolExecutor(_IO_THREAD_COUNT, "io"))
+    loop.set_default_executor(cast(Any, ThreadPool(_IO_THREAD_COUNT, "io")))
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         loop.add_signal_handler(signal_number, stop_requested.set)
     gate = Gate(config, was_refused=os.environ.pop(_SUPERSEDED_VARIABLE, None) is not None)

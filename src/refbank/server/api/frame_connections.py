@@ -155,7 +155,7 @@ class FrameConnection:
         key: AccountKey = (self._credential_id, "live" if is_live else "background")
         if self.workers.delay_read(key, read_in_turn):
             return True
-        if (read := stream.prepare_read(buffer)) is None:
+        if not self.dispatcher.readers.threads or (read := stream.prepare_read(buffer)) is None:
             return False
         self.dispatcher.readers.start_read(read, lambda n: finish(stream.finish_read(buffer, n)))
         return True

@@ -123,8 +123,8 @@ class _Session(FrameConnection):
         reservation: Reservation,
         on_close: Callable[[], object],
     ) -> None:
-        scoring = node.scoring
-        super().__init__(stream, scoring.dispatcher, scoring.workers, reservation, on_close)
+        dispatcher = node.scoring.dispatchers.select_dispatcher()
+        super().__init__(stream, dispatcher, node.scoring.workers, reservation, on_close)
         self._node, self._credential, self._loop = node, credential, asyncio.get_running_loop()
         # Of the open request:
         self._pending: SearchJob | Future[object] | None = None
@@ -135,7 +135,7 @@ class _Session(FrameConnection):
         request, extension = _decode_header(frame)
         options = create_options(extension, self._credential, request.patch_count if request else 0)
         assert options.caller is not None
-        self._node.scoring.record_inflow()
+        self._node.scoring.dispatchers.report_backlog(self.dispatcher)
         if request is None:
             if extension.part_type:
                 self._node.coordinator.check_part_type_access(self._credential, extension.part_type)
@@ -192,6 +192,7 @@ class _Session(FrameConnection):
             upper_bounds,
             excluded_ids,
             options,
+            self.dispatcher,
             self._send_outcome,
         )
         self.workers.submit_job(job)

@@ -1,4 +1,4 @@
-"""The one thread that runs the Python code of all scoring connections.
+"""A thread that runs the Python code of scoring connections.
 
 It releases the GIL only to poll, once for several requests. Threads that took turns with that code
 spent more time exchanging the GIL than holding it. See journal/node-dispatcher.md.
@@ -43,7 +43,8 @@ class Dispatcher:
         self._ready_times: dict[Channel, float] = {}  # oldest first
         self.core_share, self._times = 0.0, (0.0, 0.0)  # recently used; thread time and clock
         self._calls: deque[tuple[Callable[..., None], tuple[Any, ...]]] = deque()
-        self._wakeup, self._is_polling, self._is_stopped = os.eventfd(0), False, False
+        self._wakeup, self._is_stopped = os.eventfd(0), False
+        self._is_polling, self._polling_lock = False, threading.Lock()
         self._poller.register(self._wakeup, select.EPOLLIN | select.EPOLLET)
         self._poller.register(self.readers.descriptor, select.EPOLLIN)
 
@@ -56,9 +57,10 @@ class Dispatcher:
         self.thread.join(1.0)
 
     def call_soon(self, function: Callable[..., None], *arguments: object) -> None:
-        self._calls.append((function, arguments))
-        if self._is_polling:
-            self._is_polling = False
+        with self._polling_lock:
+            self._calls.append((function, arguments))
+            was_polling, self._is_polling = self._is_polling, False
+        if was_polling:
             LIBC.write(self._wakeup, _INCREMENT, len(_INCREMENT))
 
     def supervise_channels(self) -> None:
@@ -85,8 +87,9 @@ class Dispatcher:
 
     def _poll_sockets(self) -> None:
         """Take every event, since nobody could measure a backlog that stays in the kernel."""
-        self._is_polling = True
-        events = self._poller.poll(0 if self._calls or self._ready_times else -1)
+        with self._polling_lock:
+            self._is_polling = is_idle = not (self._calls or self._ready_times)
+        events = self._poller.poll(-1 if is_idle else 0)
         self._is_polling, now = False, time.monotonic()
         for descriptor, _ in events:
             if descriptor == self.readers.descriptor:

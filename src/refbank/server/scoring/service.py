@@ -27,6 +27,7 @@ from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.network.dispatcher import Dispatcher
+from refbank.server.network.dispatchers import Dispatchers
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
@@ -37,9 +38,6 @@ from refbank.vectors import Distances, VectorIds, Vectors
 
 _GATEWAY_TIMEOUT_SECONDS = 120.0
 _OLD_VERSION_WAIT_SECONDS = 10.0
-_WORKERS_PER_READER = 2
-# All workers wait for the GIL of a preempted dispatcher. Beyond this, one worker fewer is faster.
-_MAX_WAITING_CORE_COUNT = 1.3
 
 
 class NotLoadedError(UnavailableError):
@@ -101,33 +99,25 @@ class ScoringService:
         self._get_views = get_views
         self._coordinator, self._transport, self._host = coordinator, transport, host
         self.placement, self.workers = placement, workers
-        self.dispatcher = Dispatcher(math.ceil(workers.thread_count / _WORKERS_PER_READER))
+        self.dispatchers = Dispatchers(workers.thread_count, workers.record_inflow)
         self.statistics = ScoringStatistics()
         self._health = NodeHealth(transport)
         self._fan_outs: dict[str, FanOut] = {}
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self.dispatcher.start()
+        self.dispatchers.start()
         self.workers.start()
 
     def stop(self) -> None:
         self.workers.stop()
-        self.dispatcher.stop()
-
-    def record_inflow(self) -> None:
-        """Call it on the dispatcher's thread."""
-        self.workers.record_inflow(*self.dispatcher.measure_backlog())
+        self.dispatchers.stop()
 
     async def supervise_threads(self) -> None:
         """Call it periodically."""
         self.workers.cancel_abandoned_searches()  # Workers that wait for a disk notice no deadline.
-        self.dispatcher.call_soon(self.dispatcher.supervise_channels)
-        self.dispatcher.call_soon(self.record_inflow)  # No further frame may arrive to do so.
-        count = self.workers.thread_count
-        self.workers.leaves_core_free = (
-            count > 2 and self.dispatcher.core_share * count > _MAX_WAITING_CORE_COUNT
-        )
+        self.dispatchers.supervise_channels()
+        self.workers.leaves_core_free = self.dispatchers.needs_own_core
 
     async def find_route(self, name: str) -> Route:
         catalog = self._coordinator.catalog
@@ -176,6 +166,7 @@ class ScoringService:
         upper_bounds: Distances | None,
         excluded_ids: VectorIds | None,
         options: CallOptions,
+        dispatcher: Dispatcher,
         deliver_result: Callable[[SearchJob, ScoreResult | RefbankError], None],
     ) -> SearchJob:
         """Return a search of all of `shards` of one version, or refuse. Any thread may call it."""
@@ -227,7 +218,7 @@ class ScoringService:
             top_count=query.top_count,
             sufficient_distance=query.sufficient_distance,
             deadline=math.inf if options.deadline is None else options.deadline,
-            deliver_outcome=functools.partial(self.dispatcher.call_soon, deliver_outcome),
+            deliver_outcome=functools.partial(dispatcher.call_soon, deliver_outcome),
         )
 
     async def score_loaded_bank(
@@ -245,9 +236,17 @@ class ScoringService:
             with contextlib.suppress(InvalidStateError):  # The call has been cancelled.
                 future.set_result(outcome)
 
-        shards = range(part_type.shard_count)
+        shards, dispatcher = range(part_type.shard_count), self.dispatchers.select_dispatcher()
         job = self.create_job(
-            part_type, shards, query, patches, None, excluded_ids, options, deliver_result
+            part_type,
+            shards,
+            query,
+            patches,
+            None,
+            excluded_ids,
+            options,
+            dispatcher,
+            deliver_result,
         )
         self.workers.submit_job(job)
         try:

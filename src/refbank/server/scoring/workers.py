@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from typing import cast
 
 from refbank.errors import InvalidInputError, RefbankError
+from refbank.interpreter import create_contended_lock, wait_for_item
 from refbank.protocol.scores import ProbeReply
 from refbank.search import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.threads import Slice, redirect_threads
@@ -66,7 +67,7 @@ class ScoringWorkers:
 
     def __init__(self, thread_count: int) -> None:
         self.thread_count, self.leaves_core_free = thread_count, False
-        self._lock, self._queue = threading.Lock(), FairQueue[Job](thread_count)
+        self._lock, self._queue = create_contended_lock(), FairQueue[Job](thread_count)
         self._searches: dict[Batch[Job], _Search] = {}
         self._is_stopped, self._state = False, _WorkerState()
         self._idle_count, self._is_waking, self._wakeups = 0, False, queue.SimpleQueue[None]()
@@ -152,7 +153,7 @@ class ScoringWorkers:
                     search = self._searches[work[0]]
                     run_slice = search.run_slice
         if work is None:
-            self._wakeups.get()
+            wait_for_item(self._wakeups)
             self._state.busy_since = time.monotonic()
             with self._lock:
                 self._idle_count, self._is_waking = self._idle_count - 1, False

@@ -11,7 +11,7 @@ import numpy as np
 from refbank.banks.costs import PROBE_COUNT, SAMPLE_COUNT, estimate_entering_share
 from refbank.errors import RefbankError
 from refbank.protocol.call_options import CallOptions
-from refbank.protocol.messages import PartType
+from refbank.protocol.messages import Credential, PartType
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.server.archive.archive import Archive
 from refbank.vectors import Vectors
@@ -19,6 +19,9 @@ from refbank.vectors import Vectors
 ScoreBank = Callable[[PartType, ScoreQuery, Vectors, None, CallOptions], Awaitable[ScoreResult]]
 
 _SEARCH_TIMEOUT_SECONDS = 5.0
+_SEARCH_OPTIONS = CallOptions(
+    "background", caller=Credential(credential_id="admission", role="node", subject="admission")
+)
 
 
 def select_sample_indices(row_count: int) -> np.ndarray:
@@ -35,9 +38,10 @@ async def measure_entering_share(
     try:
         async with asyncio.timeout(_SEARCH_TIMEOUT_SECONDS):
             manifest = await archive.read_manifest(head_digest)
-            options = CallOptions(priority="background")
             probes = sample[:PROBE_COUNT]
-            result = await score_bank(archive.part_type, ScoreQuery(), probes, None, options)
+            result = await score_bank(
+                archive.part_type, ScoreQuery(), probes, None, _SEARCH_OPTIONS
+            )
     except (RefbankError, TimeoutError):
         return math.nan
     threshold = (1 + manifest.epsilon) * (manifest.separation or 0.0)

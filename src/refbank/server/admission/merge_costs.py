@@ -37,6 +37,7 @@ _PROBE_COUNT = 1024
 _ALLOWED_UPLOAD_COUNT, _ALLOWED_ROW_COUNT, _ALLOWANCE_SECONDS = 64, 4096, 2.0
 _MAX_ALLOWED_ROW_COUNT = _ALLOWED_ROW_COUNT // 4  # of each of those
 _MAX_SHARING_ROW_COUNT = 16_384  # of a station whose uploads are timed with other stations'
+_SHARE_POOL_UPLOAD_COUNT = 32  # One search of the bank measures their entering share.
 _NEAR_ZERO_NORM_RATIO, _MAX_NEAR_ZERO_SHARE = 0.1, 0.02
 
 logger = logging.getLogger(__name__)
@@ -178,17 +179,25 @@ class MergeCosts:
         )
 
     async def _measure_tail_shares(self, archive: Archive) -> None:
-        def read_sample(leaf: Leaf) -> Vectors:
-            table, dimension = create_leaf_table([leaf]), self.part_type.dimension
+        def read_sample(leaves: Sequence[Leaf]) -> Vectors:
+            table, dimension = create_leaf_table(leaves), self.part_type.dimension
+            table["first_vector_id"] = np.cumsum(table["row_count"]) - table["row_count"]
             reader = VectorReader(archive.store.blobs, table, dimension)
-            return reader.read_vectors(select_sample_indices(leaf.row_count))
+            return reader.read_vectors(select_sample_indices(int(table["row_count"].sum())))
 
-        for contribution in self._tail.contributions:
-            if (receipt := contribution.receipt).contribution_id not in self._entering_shares:
-                sample = await archive.fetcher.read_locally(read_sample, _create_leaf(contribution))
-                if np.isnan(share := await self.measure_share(archive, sample, receipt.row_count)):
+        pending, shares = self._tail.contributions, self._entering_shares
+        unmeasured = [c for c in pending if c.receipt.contribution_id not in shares]
+        for group in _group_by_sender(unmeasured, pending):
+            for start in range(0, len(group), _SHARE_POOL_UPLOAD_COUNT):
+                pool = group[start : start + _SHARE_POOL_UPLOAD_COUNT]
+                sample = await archive.fetcher.read_locally(read_sample, [*map(_create_leaf, pool)])
+                row_count = sum(contribution.receipt.row_count for contribution in pool)
+                if np.isnan(share := await self.measure_share(archive, sample, row_count)):
                     return
-                self._entering_shares[receipt.contribution_id], self._uploads = share, None
+                shares.update(
+                    (contribution.receipt.contribution_id, share) for contribution in pool
+                )
+                self._uploads = None
 
     async def sample_tail(
         self, archive: Archive, workers: WorkerPool, context: MergeContext

@@ -47,7 +47,9 @@ async def test_small_senders_share_a_measurement_and_a_large_one_has_its_own(tmp
             row_count=row_count,
             acknowledged_at=0.0,
         )
-        return Contribution(receipt=receipt, blob=store.write_contribution(rows))
+        return Contribution(
+            receipt=receipt, blob=store.write_contribution(rows), residual_radius=0.0
+        )
 
     async def score_bank(_, __, patches, *___):
         return SimpleNamespace(distances=np.where(patches[:, 0] >= 0, 0.0, 9.0))

@@ -69,7 +69,7 @@ class Members(NamedTuple):
     """One slot per bank row, in no particular order.
 
     Any two members are at least the smaller of their two `distances` apart. The neighbor is at that
-    distance, and was a member when it was recorded; (-1, inf) means that there was none.
+    distance, and may be outside the bank; (-1, inf) means that there was none.
     """
 
     vector_ids: VectorIds  # -1 in a free slot

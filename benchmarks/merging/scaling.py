@@ -13,10 +13,12 @@ time starts there. The exit status is 1 if that gives different banks for differ
 
 import argparse
 import contextlib
+import functools
 import os
 import re
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,6 +27,7 @@ import numpy as np
 import psutil
 
 from refbank import failpoints
+from refbank.errors import RefbankError
 from refbank.simulation.mixture import PROFILES, Mixture
 from refbank.testing import LocalCluster
 
@@ -32,6 +35,7 @@ PART_TYPE = "panel"
 CORES = sorted(os.sched_getaffinity(0))
 UPLOAD_THREAD_COUNT = 8
 TIMEOUT_SECONDS = 3600
+PATCH_COUNT, IDLE_SECONDS = 800, 10
 
 
 def create_upload_source(options):
@@ -67,6 +71,33 @@ def measure_cpu_seconds(client):
     return sum(node.cpu_seconds for node in client.get_status().nodes)
 
 
+@contextlib.contextmanager
+def score_parts(client, part, rate, label):
+    """Score `part` open-loop during the block, and print the latencies. Failures are slow."""
+    latencies, is_done = [], threading.Event()
+
+    def score_part(due_at):
+        try:
+            client.score_patches(PART_TYPE, part, timeout_seconds=5)
+            latencies.append(time.monotonic() - due_at)
+        except RefbankError:
+            latencies.append(np.inf)
+
+    def send_parts():
+        due_at = time.monotonic()
+        while not is_done.wait((due_at := due_at + 1 / rate) - time.monotonic()):
+            threads.submit(score_part, due_at)
+
+    with ThreadPoolExecutor(32) as threads:
+        threads.submit(send_parts)
+        try:
+            yield
+        finally:
+            is_done.set()
+    p50, p99 = 1000 * np.quantile(latencies, [0.5, 0.99], method="higher")
+    print(f"  {label}: {len(latencies)} parts, p50 {p50:.0f} ms, p99 {p99:.0f} ms")
+
+
 def publish_batch(cluster, directory, create_upload, indices, options):
     """Return the seconds and core-seconds until `indices` are published, and the manifest."""
     client = cluster.create_client()
@@ -80,6 +111,13 @@ def publish_batch(cluster, directory, create_upload, indices, options):
             timeout_seconds=TIMEOUT_SECONDS,
         )
 
+    load = contextlib.nullcontext
+    if options.parts_per_second and indices.start:
+        part = create_upload(indices.start)[:PATCH_COUNT]
+        load = functools.partial(score_parts, client, part, options.parts_per_second)
+        for label in "warm-up", "before the merge":
+            with load(label):
+                time.sleep(IDLE_SECONDS)
     started_at, cpu_seconds = time.monotonic(), measure_cpu_seconds(client)
     if options.merge_during_uploads:
         with ThreadPoolExecutor(UPLOAD_THREAD_COUNT) as threads:
@@ -91,8 +129,9 @@ def publish_batch(cluster, directory, create_upload, indices, options):
             cpu_seconds = measure_cpu_seconds(client)
         started_at = time.monotonic()
     last = max(receipts, key=lambda receipt: receipt.acknowledged_at)
-    version = client.wait_until_published(last, timeout_seconds=TIMEOUT_SECONDS)
-    seconds = time.monotonic() - started_at
+    with load("during the merge"):
+        version = client.wait_until_published(last, timeout_seconds=TIMEOUT_SECONDS)
+        seconds = time.monotonic() - started_at
     return (
         seconds,
         measure_cpu_seconds(client) - cpu_seconds,
@@ -156,6 +195,7 @@ def main():
     parser.add_argument("--row-count", type=int, default=4000, help="of an upload")
     parser.add_argument("--upload-counts", type=int, nargs="+", default=[250, 125])
     parser.add_argument("--merge-during-uploads", action="store_true")
+    parser.add_argument("--parts-per-second", type=float, help="to score during later batches")
     parser.add_argument("--log-directory", type=Path, help="keep the nodes' logs here")
     options = parser.parse_args()
     results = [measure_shape(shape, options) for shape in options.shapes]

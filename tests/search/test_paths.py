@@ -39,6 +39,7 @@ def test_path_is_exact(instruction_set):
             "test_index.py",
             "test_separators.py",
             "test_far_data.py",
+            "test_leaf_planes.py",
             "test_simd.py",
         )
     ]

@@ -5,7 +5,7 @@ import pytest
 
 from refbank.search import ExactIndex, KernelCheckError, compile_kernels, search_indexes
 from refbank.search.cpu import self_check
-from refbank.search.cpu.format import centers, planes, segment, separators
+from refbank.search.cpu.format import centers, leaf_planes, planes, segment, separators
 from refbank.search.cpu.query import query
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.search.cpu.runtime import distances
@@ -52,6 +52,12 @@ def test_wrong_hyperplanes_are_noticed(index, monkeypatch):
 
     monkeypatch.setattr(planes.Planes, "encode", encode_low_supports)
     with pytest.raises(KernelCheckError, match="results with home cells and hyperplanes"):
+        compile_kernels()
+
+
+def test_wrong_leaf_planes_are_noticed(index, monkeypatch):
+    monkeypatch.setattr(leaf_planes, "_derive_groups", lambda argument: None)
+    with pytest.raises(KernelCheckError, match="results with leaf planes"):
         compile_kernels()
 
 

@@ -30,7 +30,7 @@ def build_bank(scale, offset, noise):
         models.append(CellModel(center.astype(np.float32), axes[:, :rank], scale, scale))
     rows, partition = np.concatenate(rows).astype(np.float32), Partition.encode(models)
     row_ids = np.arange(len(rows))
-    segment = encode_segment(partition, rows, row_ids, row_ids // CELL_ROWS, 0 * row_ids, 1)
+    segment = encode_segment(partition, rows, row_ids, row_ids // CELL_ROWS, 1)
     index = ExactIndex(DIMENSION, [Subindex(partition, (segment,), None)])
     return index, rows, np.concatenate(normals)
 

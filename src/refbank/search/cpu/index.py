@@ -104,7 +104,8 @@ class ExactIndex:
             query_sample = convert_to_rows(query_sample, rows.shape[1], name="query_sample")
         subindexes = build_subindexes(rows, ids, thread_count, expected_query_count, query_sample)
         if expected_query_count == np.inf:
-            prepare_homes(get_scopes(subindexes)[0], 1, Cancellation())
+            prepare_homes(scope := get_scopes(subindexes)[0], 1, Cancellation())
+            scope.derive_lazy_arrays(thread_count, Cancellation())
         return cls(rows.shape[1], subindexes)
 
     @classmethod
@@ -530,6 +531,7 @@ def prepare_indexes(
         cancellation = cancellation or Cancellation()
         for scope in get_scopes(subindexes):
             prepare_homes(scope, thread_count, cancellation)
+            scope.derive_lazy_arrays(thread_count, cancellation)
             scope.get_samples(cancellation)
         scaled = [
             i._get_scaled_index(thread_count, cancellation) for i in indexes if i._tiny_subindexes

@@ -19,11 +19,13 @@ from llvmlite.binding import get_host_cpu_name
 from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError, RefbankError
+from refbank.search.cpu.format.anchors import find_combinations
 from refbank.search.cpu.format.centers import CenterCodes
-from refbank.search.cpu.format.layout import PANEL_AXES
+from refbank.search.cpu.format.layout import LEAF_ROWS, PANEL_AXES, PLANE_AXES
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
 from refbank.search.cpu.format.planes import Planes
 from refbank.search.cpu.format.residency import change_residency
+from refbank.search.cpu.format.row_copies import derive_row_copies
 from refbank.search.cpu.format.row_source import Residency
 from refbank.search.cpu.format.scope import Scope
 from refbank.search.cpu.format.segment import encode_segment
@@ -122,9 +124,7 @@ def _create_scopes(
             for center, rank in zip(centers, CELL_RANKS, strict=True)
         ]
     )
-    segment = encode_segment(
-        partition, rows, np.arange(len(rows)), labels, np.zeros_like(labels), 1
-    )
+    segment = encode_segment(partition, rows, np.arange(len(rows)), labels, 1)
     yield "balls and boxes", Scope([Subindex(partition, (segment,), None)])
 
     planes = Planes.encode(segment, int(np.argmax(CELL_ROW_COUNTS)), 1)
@@ -136,6 +136,16 @@ def _create_scopes(
     for residency in get_args(Residency)[1:]:
         changed = change_residency(subindex, residency, source, 1, Cancellation())
         yield f"residency={residency!r}", Scope([changed])
+
+    model = CellModel(rows.mean(axis=0), padded_axes[:, : CELL_RANKS[2]], 12.0, 3.0)
+    anchors = (rows[:: len(rows) // LEAF_ROWS][:LEAF_ROWS] - model.center) @ axes[:, :PLANE_AXES]
+    whole = replace(Partition.encode([model]), anchors=anchors.astype(np.float32))
+    grouped = encode_segment(whole, rows, np.arange(len(rows)), np.zeros_like(labels), 1)
+    scope = Scope([Subindex(whole, (grouped,), Planes.encode(grouped, 0, 1))])
+    scope.derive_lazy_arrays(1, Cancellation())
+    grouped.row_copies.derive_target(lambda: derive_row_copies(whole, grouped, 1, Cancellation()))
+    find_combinations(whole.struct.get_field("anchors"), anchors.astype(np.float32))
+    yield "leaf planes", scope
 
     sites, cells = partition.center_codes, np.arange(len(centers))
     normals = (centers.astype(np.float64) - center for center in centers)

@@ -20,6 +20,7 @@ from refbank.search.cpu.format.layout import (
     LEAF,
     LEAF_ROWS,
     PANEL_AXES,
+    PLANE_AXES,
     compute_width,
 )
 from refbank.search.cpu.format.partition import Partition, compute_cell_layout
@@ -60,7 +61,11 @@ def _decode_partition(model: Mapping[str, bytes], dimension: int) -> Partition:
         )
     no_values = np.empty(0, np.float32)
     no_codes = CenterCodes(dimension, no_values, np.empty(0, np.uint8), no_values)
-    return Partition(cells, centers.reshape(-1, width), bases, no_codes)
+    # Anchors, whatever their values, give the first two stages of each leaf one scale.
+    leaves = _decode_array(model, "leaves", LEAF.record_dtype)
+    has_anchors = len(cells) == 1 and np.array_equal(leaves["scale_0"], leaves["scale_1"])
+    anchors = np.zeros((LEAF_ROWS, PLANE_AXES), np.float32) if has_anchors else None
+    return Partition(cells, centers.reshape(-1, width), bases, no_codes, anchors=anchors)
 
 
 def _decode_plan(model: Mapping[str, bytes], cell_count: int, row_count: int) -> LeafPlan:

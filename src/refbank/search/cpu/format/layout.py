@@ -43,6 +43,46 @@ GROUP_ROWS = BOX_LANES * LEAF_ROWS
 
 SKETCH_AXES = 32  # A sketch is the mean of a vector's complete blocks of this many elements.
 
+# In a partition with anchors, whose only cell has at least three stages, the first two stages of a
+# leaf have one scale. All that follows is derived at load time; see `leaf_planes.py`.
+PLANE_AXES = 2 * HEAD_AXES
+HALF_ROWS, QUARTER_ROWS = LEAF_ROWS // 2, LEAF_ROWS // 4
+MAX_ANCHOR_COUNT = 2048
+ANCHOR_CODE_OFFSET = 64
+COMBINED_ANCHORS, ANCHOR_WEIGHT_SUM = 4, 127
+NORMAL_SCALE = 0.85  # Any positive value is valid, and this one prunes most on real features.
+REACH_FACTOR = np.float32(1 / (2 * NORMAL_SCALE))
+MAX_TAIL_CODE = 2**14
+NEAR_GROUP_COUNT = 8  # among whose leaves a patch seeks its seeds
+# A group has two blocks of 16 half leaves. A block is seven float32 vectors, the halves' centers as
+# uint8 [PLANE_AXES / 4][half][4], int16 [half][stage][row][term, tail norm], and the table of
+# supports as uint8 [anchor][half].
+BLOCK_HALVES = 16
+(
+    SCALE_VECTOR,
+    INVERSE_SCALE_VECTOR,
+    ERROR_VECTOR,
+    TERM_VECTOR,
+    TABLE_BASE_VECTOR,
+    TABLE_STEP_VECTOR,
+    CENTER_TERM_VECTOR,
+) = range(0, 7 * BLOCK_HALVES, BLOCK_HALVES)
+BLOCK_CENTERS = 7 * 4 * BLOCK_HALVES
+BLOCK_PAIRS = BLOCK_CENTERS + BLOCK_HALVES * PLANE_AXES
+BLOCK_TABLE = BLOCK_PAIRS + BLOCK_HALVES * 2 * HALF_ROWS * 4
+
+ANCHORS = StructType(
+    "Anchors",
+    count=int64,  # a multiple of 64; 0 in a partition without anchors
+    blocks=CPointer(uint8),  # [count / 64][PLANE_AXES / 4][64][4], with ANCHOR_CODE_OFFSET
+    codes=CPointer(int8),  # [count][PLANE_AXES]
+    scales=CPointer(float32),
+    squared_norms=CPointer(float32),
+    max_square=float32,
+    scale_unit=float32,  # A patch's scale is this divided by an integer.
+)
+LEAF_PLANES = StructType("LeafPlanes", blocks=CPointer(uint8))
+LEAF_PLANES_POINTER = StructType("LeafPlanesPointer", target=LEAF_PLANES)
 CELL = StructType(
     "Cell",
     basis_start=int64,  # -1 for the identity basis
@@ -70,6 +110,7 @@ PARTITION = StructType(
     cells=CELL,
     centers=CPointer(float32),
     bases=CPointer(int16),
+    anchors=ANCHORS,
 )
 CHUNK = StructType(
     "Chunk",
@@ -95,6 +136,8 @@ RESIDUAL = StructType(
 )
 # A row is within `error` of its cell's center plus `scale` times its int8 copy.
 QUANTIZED_ROW = StructType("QuantizedRow", scale=float32, error=float32)
+ROW_COPIES = StructType("RowCopies", records=QUANTIZED_ROW, codes=CPointer(int8))
+ROW_COPIES_POINTER = StructType("RowCopiesPointer", target=ROW_COPIES)
 SEGMENT = StructType(
     "Segment",
     chunks=CHUNK,
@@ -111,6 +154,9 @@ SEGMENT = StructType(
     has_quantized_rows=int64,
     quantized_rows=QUANTIZED_ROW,  # one for each of `residuals`
     quantized_codes=CPointer(int8),
+    # Only with anchors, and null until they are derived:
+    leaf_planes=LEAF_PLANES_POINTER,
+    row_copies=ROW_COPIES_POINTER,  # beside the float32 rows
 )
 PLANES = StructType(
     "Planes",
@@ -193,6 +239,24 @@ def get_stage_axes(cell: StructPointer, stage: int) -> tuple[int, int]:
 def get_stage_offset(stage: int, first_axis: int) -> int:
     """Return the number of bytes that precede `stage` in a leaf."""
     return LEAF_VECTOR_BYTES * (1 + stage) + LEAF_ROWS * first_axis
+
+
+@compile_inline
+def get_group_leaves(segment: StructPointer, chunk: StructPointer, group: int) -> tuple[int, int]:
+    """Return the first leaf of a group of `chunk`, and its number of leaves."""
+    starts = segment.group_leaves + (chunk.group_start + group)
+    end = starts[1] if group + 1 < chunk.group_count else chunk.leaf_count
+    return int64(starts[0]), end - starts[0]
+
+
+@compile_inline
+def has_target(lazy_pointer: StructPointer) -> bool:
+    return bool(cast_pointer(lazy_pointer, int64)[0] != 0)
+
+
+@compile_inline
+def count_block_bytes(anchors: StructPointer) -> int:
+    return int(BLOCK_TABLE + BLOCK_HALVES * anchors.count)
 
 
 def count_blocks(count: Count, block_size: int) -> Count:

@@ -14,7 +14,9 @@ from refbank.search.cpu.format.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
     LEAF_ROWS,
+    MAX_ANCHOR_COUNT,
     PANEL_AXES,
+    PLANE_AXES,
     QUANTIZED_ROW,
     RESIDUAL,
     compute_width,
@@ -84,6 +86,11 @@ def _check_partition(partition: Partition) -> None:
         _check_condition(cell[: len(layout)] == layout, "cells")
         start += 0 if cell[0] == -1 else rank * width
     _check_array(partition.bases, np.int16, "bases", start)
+    if (anchors := partition.anchors) is not None:
+        count = min(max(len(anchors) & -LEAF_ROWS, LEAF_ROWS), MAX_ANCHOR_COUNT)
+        _check_array(anchors, np.float32, "anchors", count, PLANE_AXES)
+        _check_range(np.linalg.norm(anchors.astype(np.float64), axis=1), 0, 2**63, "anchors")
+        _check_condition(len(cells) == 1 and cells["stage_count"] > 2, "anchors")
     if partition.separators:
         _check_separators(partition.separators, len(cells), width)
 
@@ -139,6 +146,8 @@ def _check_segment(segment: Segment, partition: Partition) -> None:
     _check_range(segment.id_order, 0, row_count, "id_order")
     _check_condition((ids := segment.row_ids[segment.id_order])[:-1] < ids[1:], "row_ids")
     _check_array(segment.radii, np.float32, "radii", len(chunks))
+    if partition.anchors is not None:
+        _check_condition(segment.leaves["scale_0"] == segment.leaves["scale_1"], "leaves")
     if partition.separators:
         _check_array(segment.supports, np.float32, "supports", *partition.separators.scales.shape)
 

@@ -41,7 +41,7 @@ def _append_cell(subindex: Subindex, vectors: Vectors, row_ids: VectorIds) -> Su
     partition, (segment,) = subindex.partition, subindex.segments
     added_partition = Partition.encode([CellModel(np.zeros_like(vectors[0]), None, 0, 0)])
     labels = np.zeros(len(vectors), np.int64)
-    added = encode_segment(added_partition, vectors, row_ids, labels, labels, 1)
+    added = encode_segment(added_partition, vectors, row_ids, labels, 1)
     for field, array in (
         ("row_start", segment.row_ids),
         ("leaf_start", segment.leaves),
@@ -72,6 +72,7 @@ def _append_cell(subindex: Subindex, vectors: Vectors, row_ids: VectorIds) -> Su
         centers=centers,
         center_codes=CenterCodes.encode(centers[:, : partition.dimension]),
         separators=None,
+        anchors=None,
     )
     return Subindex(partition, (joined,), None)
 

@@ -7,11 +7,12 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numba import float32, int64
+from numba import float32, int8, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
 from refbank.forks import cached_property
+from refbank.search.cpu.format.anchors import NO_ANCHORS, encode_anchors
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.coarse_bases import encode_coarse_bases
 from refbank.search.cpu.format.layout import (
@@ -22,6 +23,8 @@ from refbank.search.cpu.format.layout import (
     MAX_STAGE_COUNT,
     PANEL_AXES,
     PARTITION,
+    PLANE_AXES,
+    ROW_CODE_LIMIT,
     WORD_SCALE,
     compute_width,
     count_blocks,
@@ -34,10 +37,20 @@ from refbank.search.cpu.format.projection import (
     project_rows,
 )
 from refbank.search.cpu.format.separators import Separators
-from refbank.search.cpu.runtime.compiler import compile_entry_point
-from refbank.search.cpu.runtime.simd import load_vector, prefetch_bytes, store_vector
+from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_inline
+from refbank.search.cpu.runtime.simd import (
+    load_vector,
+    prefetch_bytes,
+    reduce_sum,
+    round_lanes,
+    select_maximum,
+    select_minimum,
+    store_vector,
+)
 from refbank.search.cpu.runtime.structs import (
+    Pointer,
     Struct,
+    StructPointer,
     StructType,
     allocate_aligned,
     create_struct,
@@ -56,6 +69,8 @@ MEASUREMENT_COUNT = PANEL_AXES + 2
 DRIFT_RATIO = 2.5
 # The same for the residual in a component's cell, where one foreign row raises every support.
 COMPONENT_DRIFT_RATIO = 1.5
+NO_SKETCHES = np.empty((0, PLANE_AXES), np.int8)
+SKETCH_RANGE = 2  # in typical radii
 
 MEASURE_TASK = StructType(
     "MeasureTask",
@@ -66,6 +81,8 @@ MEASURE_TASK = StructType(
     row_indices=CPointer(int64),
     labels=CPointer(int64),
     measurements=CPointer(float32),
+    sketch_count=int64,
+    sketches=CPointer(int8),
 )
 
 
@@ -88,6 +105,7 @@ class Partition:
     bases: NDArray[np.int16]
     center_codes: CenterCodes
     separators: Separators | None = None
+    anchors: NDArray[np.float32] | None = None  # [anchor][PLANE_AXES]
 
     @classmethod
     def encode(cls, models: Sequence[CellModel]) -> Partition:
@@ -122,8 +140,10 @@ class Partition:
 
     @cached_property
     def struct(self) -> Struct:
+        anchors, radius = self.anchors, float(self.cells["typical_radius"][0])
         return create_struct(
             PARTITION,
+            anchors=NO_ANCHORS if anchors is None else encode_anchors(anchors, radius),
             dimension=self.dimension,
             width=self.width,
             cell_count=len(self.cells),
@@ -140,11 +160,17 @@ class Partition:
         return encode_coarse_bases(self.cells, self.bases, offsets)
 
     def measure_rows(
-        self, vectors: Vectors, row_indices: Indices, labels: Indices, thread_count: int
+        self,
+        vectors: Vectors,
+        row_indices: Indices,
+        labels: Indices,
+        thread_count: int,
+        sketches: NDArray[np.int8] = NO_SKETCHES,
     ) -> NDArray[np.float32]:
         """Return the measurements of each `vectors[row_indices[i]]` in cell `labels[i]`.
 
-        It is fastest if equal labels are adjacent.
+        It is fastest if equal labels are adjacent. `sketches` receives each row's first 63
+        coordinates and the norm of all others.
         """
         measurements = np.empty((len(labels), MEASUREMENT_COUNT), np.float32)
 
@@ -158,6 +184,8 @@ class Partition:
                 row_indices=row_indices[start:end],
                 labels=labels[start:end],
                 measurements=measurements[start:end],
+                sketch_count=len(sketches[start:end]),
+                sketches=sketches[start:end],
             ).run_kernel(_measure_rows)
 
         run_in_ranges(process_range, len(labels), MIN_THREAD_ROWS, thread_count)
@@ -220,6 +248,18 @@ def sort_labels(labels: Indices) -> Indices:
     return np.argsort(labels.astype(np.min_scalar_type(labels.max(initial=0))), kind="stable")
 
 
+@compile_inline
+def _write_sketch(
+    cell: StructPointer, row: StructPointer, coordinates: Pointer, sketch: Pointer
+) -> None:
+    coordinates[PLANE_AXES - 1] = 0
+    values = load_vector(coordinates, PLANE_AXES)
+    coordinates[PLANE_AXES - 1] = np.sqrt(max(row.squared_norm - reduce_sum(values * values), 0))
+    factor = np.float32(ROW_CODE_LIMIT / SKETCH_RANGE) / cell.typical_radius
+    values = select_maximum(load_vector(coordinates, PLANE_AXES) * factor, -ROW_CODE_LIMIT)
+    store_vector(sketch, round_lanes(select_minimum(values, ROW_CODE_LIMIT)))
+
+
 @compile_entry_point
 def _measure_rows(argument: Any) -> None:
     task = view_struct(argument, MEASURE_TASK)
@@ -240,4 +280,7 @@ def _measure_rows(argument: Any) -> None:
             store_vector(target, load_vector(coordinates, PANEL_AXES))
             target[RESIDUAL_COLUMN] = projection.rows[index].residual_low
             target[NORM_COLUMN] = projection.rows[index].norm
+            if task.sketch_count:
+                sketch = task.sketches + (start + index) * PLANE_AXES
+                _write_sketch(partition.cells[0], projection.rows[index], coordinates, sketch)
         start = end

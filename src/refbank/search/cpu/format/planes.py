@@ -32,6 +32,7 @@ from refbank.search.cpu.format.layout import (
     BOX_LANES,
     CENTER_CODES,
     LEAF_ROWS,
+    NEAR_GROUP_COUNT,
     PLANES,
     count_blocks,
 )
@@ -46,14 +47,20 @@ from refbank.search.cpu.format.projection import (
 from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.indexing.kmeans import run_kmeans
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_function
+from refbank.search.cpu.runtime.compiler import (
+    compile_entry_point,
+    compile_function,
+    compile_inline,
+)
 from refbank.search.cpu.runtime.simd import (
     convert_to_float,
     load_vector,
     select_maximum,
+    select_minimum,
     store_vector,
 )
 from refbank.search.cpu.runtime.structs import (
+    Pointer,
     Struct,
     StructPointer,
     StructType,
@@ -186,6 +193,20 @@ def _measure_supports(argument: Any) -> None:
                     store_vector(maxima + column, select_maximum(differences, previous))
 
 
+@compile_inline
+def _list_near_groups(scores: Pointer, count: int, target: Pointer, minima: Pointer) -> None:
+    """Write the indices of some of the least `scores[:count]`: at most one in each of 64 lanes."""
+    values = load_vector(scores, LEAF_ROWS)
+    for start in range(LEAF_ROWS, count, LEAF_ROWS):
+        values = select_minimum(load_vector(scores + start, LEAF_ROWS), values)
+    store_vector(minima, values)
+    for rank in range(NEAR_GROUP_COUNT):
+        lane = column = find_minimum_index(minima, LEAF_ROWS)
+        while column + LEAF_ROWS < count and scores[column] != minima[lane]:
+            column += LEAF_ROWS
+        target[rank], minima[lane] = column, INFINITY
+
+
 @compile_function
 def bound_groups(
     search: StructPointer,
@@ -194,6 +215,7 @@ def bound_groups(
     slot_start: int,
     slot_end: int,
     slot_count: int,
+    lists_near_groups: bool,
 ) -> None:
     """Set the anchors of a range of the slots, and their `group_bounds` for all groups or none."""
     workspace, center_codes = search.workspace, planes.center_codes
@@ -218,6 +240,9 @@ def bound_groups(
             scores, row = workspace.plane_scores + index * column_count, buffers.rows[index]
             anchor = find_minimum_index(scores, column_count)
             workspace.slots[first + index].anchor = anchor
+            if lists_near_groups and search.queries[workspace.members[index]].row_id < 0:
+                near_groups = workspace.near_groups + (first + index) * NEAR_GROUP_COUNT
+                _list_near_groups(scores, column_count, near_groups, workspace.sketches)
             supports, scales = planes.table + anchor * 2 * table_width, planes.scales + 2 * anchor
             anchor_score, error = scores[anchor] + SCORE_MARGIN * row.term, row.error * ROUND_UP
             support_scale, slope_scale = scales[0], scales[1]

@@ -5,9 +5,12 @@ from __future__ import annotations
 import threading
 import weakref
 from collections.abc import Sequence
+from functools import partial
 
 from refbank.search.cpu.format.homes import NO_HOMES
 from refbank.search.cpu.format.layout import SEGMENT, SUBINDEX
+from refbank.search.cpu.format.leaf_planes import derive_leaf_planes
+from refbank.search.cpu.format.row_copies import derive_row_copies, needs_row_copies
 from refbank.search.cpu.format.scope_rows import ScopeRows
 from refbank.search.cpu.format.subindex import Subindex, group_subindexes, list_segments
 from refbank.search.cpu.indexing.strata import NormRange
@@ -24,6 +27,12 @@ class Scope:
 
     def __init__(self, subindexes: Sequence[Subindex]) -> None:
         self.partitions = [subindex.partition for subindex in subindexes]
+        self._anchored_segments = [
+            (subindex.partition, segment)
+            for subindex in subindexes
+            if subindex.partition.anchors is not None
+            for segment in subindex.segments
+        ]
         self.rows = ScopeRows(list_segments(subindexes))
         starts, records, coarse_count = iter(self.rows.starts), [], 0
         site_keys: dict[bytes, int] = {}
@@ -55,6 +64,18 @@ class Scope:
         self.norm_range = NormRange(min(lows), medians[0], max(highs))
         self._tied_rows: TiedRows | None = None
         self._samples: list[RowSample] | None = None
+
+    @property
+    def has_leaf_planes(self) -> bool:
+        return any(segment.leaf_planes.is_set for _, segment in self._anchored_segments)
+
+    def derive_lazy_arrays(self, thread_count: int, cancellation: Cancellation) -> None:
+        """Derive the missing leaf planes and row copies, unless another thread is deriving them."""
+        for partition, segment in self._anchored_segments:
+            arguments = partition, segment, thread_count, cancellation
+            segment.leaf_planes.derive_target(partial(derive_leaf_planes, *arguments))
+            if segment.source is None and needs_row_copies(partition):
+                segment.row_copies.derive_target(partial(derive_row_copies, *arguments))
 
     def get_tied_rows(self, cancellation: Cancellation) -> TiedRows:
         if self._tied_rows is None:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,12 +17,15 @@ from refbank.search.cpu.format.layout import (
     CHUNK,
     GROUP_ROWS,
     LEAF,
+    LEAF_PLANES_POINTER,
     LEAF_ROWS,
     QUANTIZED_ROW,
     RESIDUAL,
+    ROW_COPIES_POINTER,
     SEGMENT,
     count_blocks,
 )
+from refbank.search.cpu.format.lazy_pointer import LazyPointer
 from refbank.search.cpu.format.partition import Indices, Partition
 from refbank.search.cpu.format.row_source import RowSource, count_read_rows, read_block, read_rows
 from refbank.search.cpu.indexing.encoding import (
@@ -68,6 +71,9 @@ class Segment:
     source: RowSource | None = None  # If set, `vectors` is empty.
     quantized_rows: NDArray[Any] | None = None
     quantized_codes: NDArray[np.int8] | None = None
+    # Shared by the copies of a segment that differ in their live masks.
+    leaf_planes: LazyPointer = field(default_factory=lambda: LazyPointer(LEAF_PLANES_POINTER))
+    row_copies: LazyPointer = field(default_factory=lambda: LazyPointer(ROW_COPIES_POINTER))
 
     def read_vectors(self, positions: Indices, cancellation: Cancellation) -> Vectors:
         """Return a copy of the live row at each position."""
@@ -169,7 +175,14 @@ class Segment:
             "has_quantized_rows": has_copy,
             "quantized_rows": self.quantized_rows if has_copy else _NO_QUANTIZED_ROWS,
             "quantized_codes": self.quantized_codes if has_copy else _NO_QUANTIZED_CODES,
+            "leaf_planes": self.leaf_planes.record,
+            "row_copies": self.row_copies.record,
         }
+
+
+def create_live_masks(leaf_sizes: Indices) -> NDArray[np.int64]:
+    """Return the masks of leaves without removed rows."""
+    return ~(np.int64(-2) << (leaf_sizes - 1))
 
 
 def _count_block_rows(dimension: int) -> int:
@@ -198,8 +211,8 @@ def encode_segment(
     vectors: Vectors,
     row_ids: VectorIds,
     labels: Indices,
-    clusters: Indices,
     thread_count: int,
+    clusters: Indices | None = None,
 ) -> Segment:
     """Copy and encode at least one row. `labels` are cells, and no group mixes `clusters`."""
     order, run_starts, radii = order_rows(partition, vectors, labels, clusters, thread_count)
@@ -276,7 +289,7 @@ def encode_ordered_rows(
         chunks=chunks,
         leaves=leaves,
         group_leaves=(first_leaves - chunks["leaf_start"][group_cells]).astype(np.int32),
-        live_masks=~(np.int64(-2) << (leaf_sizes - 1)),
+        live_masks=create_live_masks(leaf_sizes),
         boxes=allocate_aligned(sizes["box_start"].sum(), np.float32),
         codes=allocate_aligned(sizes["code_start"].sum(), np.uint8),
         residuals=RESIDUAL.allocate(residual_count),

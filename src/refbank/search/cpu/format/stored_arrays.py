@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Mapping, Sequence
-from dataclasses import fields, replace
+from dataclasses import MISSING, fields, replace
 from itertools import count, takewhile
 from typing import Any
 
@@ -46,9 +46,8 @@ def _export_fields(owner: Any, prefix: str) -> Arrays:
 def _import_fields(owner_type: Any, arrays: StoredArrays, prefix: str, **values: Any) -> Any:
     """Return an `owner_type` with the given `values`, and its other fields from `arrays`."""
     for field in fields(owner_type):
-        if field.name not in values and (
-            field.default is not None or prefix + field.name in arrays
-        ):
+        is_required = field.default is MISSING and field.default_factory is MISSING
+        if field.name not in values and (is_required or prefix + field.name in arrays):
             array = np.asarray(arrays[prefix + field.name])
             values[field.name] = array.view(_RECORD_DTYPES.get(field.name, array.dtype))
     return owner_type(**values)

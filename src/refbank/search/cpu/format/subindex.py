@@ -61,13 +61,10 @@ class Subindex:
         partition, labels, clusters = train_partition(
             vectors, query_count, thread_count, query_sample
         )
-        segment = encode_segment(partition, vectors, row_ids, labels, clusters, thread_count)
-        if not clusters.any():
+        segment = encode_segment(partition, vectors, row_ids, labels, thread_count, clusters)
+        if clusters is None:
             return cls(partition, (segment,), None)
-        plane_cell = int(labels[clusters.argmax()])
-        return cls(
-            partition, (segment,), Planes.encode(segment, plane_cell, thread_count, query_sample)
-        )
+        return cls(partition, (segment,), Planes.encode(segment, 0, thread_count, query_sample))
 
     @property
     def plane_column_count(self) -> int:
@@ -141,7 +138,7 @@ class Subindex:
             fits &= labels != 0
         if fits.any():
             kept = slice(None) if fits.all() else fits
-            rows = vectors[kept], row_ids[kept], labels[kept], np.zeros_like(labels[kept])
+            rows = vectors[kept], row_ids[kept], labels[kept]
             segments.append(encode_segment(self.partition, *rows, thread_count))
         return replace(self, segments=tuple(segments)), vectors[~fits], row_ids[~fits]
 

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import numpy as np
+from numpy.typing import NDArray
 
+from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.indexing.kmeans import label_connected_clusters, run_kmeans
@@ -33,49 +35,61 @@ REMAINDER_LABEL = 1
 
 # Planes replace the upper levels of the k-d tree, which are better if more rows than this survive.
 MAX_PLANE_SURVIVAL = 0.35
+MAX_ANCHOR_SURVIVAL = 0.65  # the same with leaf planes and the integer scan
 MIN_PLANE_QUERIES = 200_000  # Fewer queries do not amortize building the planes.
 # Smaller cells pad too many leaves, and the table of a larger one exceeds its memory budget.
 MIN_PLANE_ROWS, MAX_PLANE_ROWS = 50_000, 2_500_000
 
 
-def find_cells(vectors: Vectors, query_count: float, thread_count: int) -> tuple[Indices, Indices]:
-    """Return the labels of `training.train_partition`. A cell is a component of linked clusters.
+class Clusters:
+    """The k-means clusters of a sample of `vectors`, and their components."""
 
-    A ball that spans several components must be visited by many queries. Such clusters, and the
-    outliers that would widen a ball, all go to one remainder cell.
-    """
-    cluster_count = min(len(vectors) // MIN_ROWS_PER_CLUSTER, int(2 * len(vectors) ** 0.5))
-    sample = sample_rows(vectors, np.arange(len(vectors)), cluster_count * SAMPLE_ROWS_PER_CLUSTER)
-    centers, samples = run_kmeans(sample, cluster_count, 1, thread_count)
-    radii = np.full(len(centers), np.nan)
-    for index, rows in enumerate(samples):
-        if len(rows) >= MIN_RADIUS_SAMPLE_ROWS:
-            median = get_quantile(compute_squared_norms(rows - centers[index]), 0.5)
-            radii[index] = np.sqrt(median * len(rows) / (len(rows) - 1))
-    offsets = centers.astype(np.float64) - np.median(centers, axis=0)
-    norms = compute_squared_norms(offsets)
-    distances = norms[:, None] + norms - 2 * offsets @ offsets.T
-    components = _link_clusters(distances, radii)
-    is_largest = components == np.bincount(components).argmax()
-    is_largest |= is_largest.mean() > DOMINANT_FRACTION
-    has_planes = (
-        query_count > MIN_PLANE_QUERIES
-        and MIN_PLANE_ROWS <= len(vectors) <= MAX_PLANE_ROWS
-        and is_largest.mean() > 0.5
-        and _estimate_plane_survival(centers, samples) < MAX_PLANE_SURVIVAL
-    )
-    if is_largest.all() and not has_planes:
-        return np.zeros(len(vectors), np.int64), np.zeros(len(vectors), np.int64)
-    clusters, scores = CenterCodes.encode(centers).find_nearest(vectors, thread_count)
-    if has_planes:
-        return np.zeros(len(vectors), np.int64), 1 + clusters
-    radii[np.isnan(radii)] = np.median(radii[~np.isnan(radii)])
-    is_foreign = components[:, None] != components
-    is_contained = is_foreign & (distances <= np.square(LINK_RATIO * radii))
-    is_wide = np.isin(components, components[is_contained.mean(axis=0) > WIDE_FRACTION])
-    is_remainder = is_wide[clusters] | (scores > np.square(BALL_RATIO * radii)[clusters])
-    labels = np.where(is_remainder, REMAINDER_LABEL, 2 + components[clusters])
-    return labels, np.zeros_like(labels)
+    def __init__(self, vectors: Vectors, query_count: float, thread_count: int) -> None:
+        self._vectors, self._thread_count = vectors, thread_count
+        count = min(len(vectors) // MIN_ROWS_PER_CLUSTER, int(2 * len(vectors) ** 0.5))
+        sample = sample_rows(vectors, np.arange(len(vectors)), count * SAMPLE_ROWS_PER_CLUSTER)
+        centers, samples = run_kmeans(sample, count, 1, thread_count)
+        self._centers, self._radii = centers, np.full(len(centers), np.nan)
+        for index, rows in enumerate(samples):
+            if len(rows) >= MIN_RADIUS_SAMPLE_ROWS:
+                median = get_quantile(compute_squared_norms(rows - centers[index]), 0.5)
+                self._radii[index] = np.sqrt(median * len(rows) / (len(rows) - 1))
+        offsets = centers.astype(np.float64) - np.median(centers, axis=0)
+        norms = compute_squared_norms(offsets)
+        self._distances = norms[:, None] + norms - 2 * offsets @ offsets.T
+        self._components = _link_clusters(self._distances, self._radii)
+        self._largest_share = np.bincount(self._components).max() / len(centers)
+        survival = np.inf
+        if (
+            query_count > MIN_PLANE_QUERIES
+            and MIN_PLANE_ROWS <= len(vectors) <= MAX_PLANE_ROWS
+            and self._largest_share > 0.5
+        ):
+            survival = _estimate_plane_survival(centers, samples)
+        # Whether one cell of all rows would pay, with planes alone or with leaf planes too.
+        self.suit_planes = survival < MAX_PLANE_SURVIVAL
+        self.suit_anchors = self.suit_planes or survival < MAX_ANCHOR_SURVIVAL
+
+    def assign_rows(self) -> tuple[Indices, NDArray[np.float32]]:
+        """Return each row's cluster, and its squared distance to that center."""
+        return CenterCodes.encode(self._centers).find_nearest(self._vectors, self._thread_count)
+
+    @cached_property
+    def cells(self) -> Indices:
+        """Each row's cell, which is a component of linked clusters.
+
+        A ball that spans several components must be visited by many queries. Such clusters, and
+        the outliers that would widen a ball, all go to one remainder cell.
+        """
+        if self.suit_planes or self._largest_share > DOMINANT_FRACTION:
+            return np.zeros(len(self._vectors), np.int64)
+        (clusters, scores), components = self.assign_rows(), self._components
+        radii = np.where(np.isnan(self._radii), np.nanmedian(self._radii), self._radii)
+        is_foreign = components[:, None] != components
+        is_contained = is_foreign & (self._distances <= np.square(LINK_RATIO * radii))
+        is_wide = np.isin(components, components[is_contained.mean(axis=0) > WIDE_FRACTION])
+        is_remainder = is_wide[clusters] | (scores > np.square(BALL_RATIO * radii)[clusters])
+        return np.where(is_remainder, REMAINDER_LABEL, 2 + components[clusters])
 
 
 def _link_clusters(distances: Matrix, radii: Matrix) -> Indices:

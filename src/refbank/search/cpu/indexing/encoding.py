@@ -140,6 +140,8 @@ def _project_leaf(task: StructPointer, leaf_index: int) -> None:
                 first_axis, axis_count = get_stage_axes(cell, stage)
                 magnitude = find_largest_magnitude(coordinates + first_axis, axis_count)
                 scales[stage] = max(scales[stage], magnitude / np.float32(ROW_CODE_LIMIT))
+    if partition.anchors.count:
+        scales[0] = scales[1] = max(scales[0], scales[1])
 
 
 @compile_function

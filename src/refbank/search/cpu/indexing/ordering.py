@@ -9,7 +9,7 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
-from refbank.search.cpu.format.layout import BOX_AXES, GROUP_ROWS, LEAF_ROWS
+from refbank.search.cpu.format.layout import BOX_AXES, GROUP_ROWS, LEAF_ROWS, PLANE_AXES
 from refbank.search.cpu.format.partition import (
     MEASUREMENT_COUNT,
     NORM_COLUMN,
@@ -18,12 +18,14 @@ from refbank.search.cpu.format.partition import (
     Partition,
     sort_labels,
 )
+from refbank.search.cpu.indexing.grouping import order_by_balanced_kmeans
 from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_function
 from refbank.search.cpu.runtime.structs import Pointer, StructType, create_struct, view_struct
 from refbank.search.cpu.runtime.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 VARIANCE_SAMPLE_ROWS = 128
+ROUND_COUNT = 12
 # A row is an outlier if its residual exceeds the cell's typical one by this factor.
 OUTLIER_RATIO = 1.25
 
@@ -40,17 +42,23 @@ ORDER_TASK = StructType(
 
 
 def order_rows(
-    partition: Partition, vectors: Vectors, labels: Indices, clusters: Indices, thread_count: int
+    partition: Partition,
+    vectors: Vectors,
+    labels: Indices,
+    clusters: Indices | None,
+    thread_count: int,
 ) -> tuple[Indices, Indices, NDArray[np.float32]]:
     """Return the row indices in storage order, where each run starts, and each cell's radius.
 
-    A run is the rows with one cell in `labels` and one cluster, and is ordered as one tree.
+    A run is the rows with one cell in `labels` and one cluster, and is ordered as one tree. With
+    anchors, there is one run, and the tree only starts a balanced k-means.
     """
-    run_labels = labels * (clusters.max() + 1) + clusters
+    run_labels = labels if clusters is None else labels * (clusters.max() + 1) + clusters
     by_label = sort_labels(run_labels)
     labels = labels[by_label]
     run_starts = np.flatnonzero(np.diff(run_labels[by_label], prepend=-1, append=-1))
-    measurements = partition.measure_rows(vectors, by_label, labels, thread_count)
+    sketches = np.empty((0 if partition.anchors is None else len(labels), PLANE_AXES), np.int8)
+    measurements = partition.measure_rows(vectors, by_label, labels, thread_count, sketches)
     radii = np.zeros(len(partition.cells), np.float32)
     run_radii = np.maximum.reduceat(measurements[:, NORM_COLUMN], run_starts[:-1])
     np.maximum.at(radii, labels[run_starts[:-1]], run_radii)
@@ -73,6 +81,8 @@ def order_rows(
 
     min_run_count = 1 + len(outlier_counts) * MIN_THREAD_ROWS // len(labels)
     run_in_ranges(process_range, len(outlier_counts), min_run_count, thread_count)
+    if len(sketches):
+        positions = order_by_balanced_kmeans(sketches, positions, ROUND_COUNT, thread_count)
     return by_label[positions], run_starts, radii
 
 

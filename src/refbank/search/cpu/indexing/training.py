@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import functools
+from dataclasses import replace
 
 import numpy as np
 
 from refbank.search.cpu.format.layout import HEAD_AXES, PANEL_AXES, compute_width, count_blocks
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
-from refbank.search.cpu.indexing.clustering import MIN_PLANE_QUERIES, REMAINDER_LABEL, find_cells
+from refbank.search.cpu.indexing.anchor_training import refit_basis, train_anchors
+from refbank.search.cpu.indexing.clustering import MIN_PLANE_QUERIES, REMAINDER_LABEL, Clusters
 from refbank.search.cpu.indexing.component_cells import train_components
 from refbank.search.cpu.indexing.statistics import (
     PROBE_COUNT,
@@ -27,7 +29,9 @@ from refbank.vectors import Vectors
 
 MIN_TRAINED_ROWS = 1024  # Fewer rows are scanned in full.
 MAX_RANK = 256
-PLANE_BYTES_PER_ROW = 32
+MIN_ANCHORED_RANK = 3 * HEAD_AXES
+MAX_NARROW_RESIDUAL = 0.3  # in typical radii
+PLANE_BYTES_PER_ROW = 16
 MIN_SPARE_BYTES = 40  # Even beyond the budget, this is less than the identity basis takes.
 PROBE_NEIGHBOR = 8  # Queries are assumed to be as far from the bank as this neighbor in a sample.
 
@@ -54,26 +58,50 @@ def train_partition(
     thread_count: int,
     query_sample: Vectors | None = None,
     sampled_share: float = 1.0,
-) -> tuple[Partition, Indices, Indices]:
-    """Return a partition of at least one row for `query_count` queries, and two labels per row.
+) -> tuple[Partition, Indices, Indices | None]:
+    """Return a partition of at least one row for `query_count` queries, and each row's cell.
 
-    The first is its cell. The second is its cluster if that cell should get planes, otherwise 0.
-    `vectors` may be a random `sampled_share` of the rows that the cells are meant for.
+    If its only cell should get planes, the third result is each row's cluster, which no group may
+    mix. `vectors` may be a random `sampled_share` of the rows that the cells are meant for.
     """
     row_count, dimension = vectors.shape
-    labels = clusters = np.zeros(row_count, np.int64)
+    labels, queries = (
+        np.zeros(row_count, np.int64),
+        vectors if query_sample is None else query_sample,
+    )
     if row_count < MIN_TRAINED_ROWS or dimension <= PANEL_AXES:
         query_count = 0
-    get_cells = functools.cache(lambda: find_cells(vectors, query_count, thread_count))
+    get_clusters = functools.cache(lambda: Clusters(vectors, query_count, thread_count))
     with limit_blas_threads():
         if query_count > MIN_PLANE_QUERIES:
-            queries = vectors if query_sample is None else query_sample
-            if result := train_components(
-                vectors, queries, thread_count, sampled_share, lambda: bool(get_cells()[0].any())
-            ):
-                return *result, clusters
+            result = train_components(
+                vectors,
+                queries,
+                thread_count,
+                sampled_share,
+                lambda: bool(get_clusters().cells.any()),
+            )
+            if result:
+                return *result, None
         if query_count > CLUSTERING_COST_PER_ROW:
-            labels, clusters = get_cells()
+            if (clusters := get_clusters()).suit_anchors:
+                rows = np.arange(row_count)
+                model = _fit_cell(vectors, rows, query_count, REFINEMENT_COST, PLANE_BYTES_PER_ROW)
+                is_narrow = MIN_ANCHORED_RANK <= dimension <= compute_width(1)
+                if (
+                    is_narrow
+                    and model.typical_residual > MAX_NARROW_RESIDUAL * model.typical_radius
+                ):
+                    # The budget of such narrow rows has room for few axes besides residual codes.
+                    basis = np.eye(dimension, count_blocks(dimension, PANEL_AXES) * PANEL_AXES)
+                    model = replace(model, basis=basis, typical_residual=model.typical_radius)
+                if model.basis is not None and model.basis.shape[1] >= MIN_ANCHORED_RANK:
+                    model = refit_basis(model, vectors)
+                    anchors = train_anchors(model, queries, row_count, thread_count)
+                    return replace(Partition.encode([model]), anchors=anchors), labels, labels
+                if clusters.suit_planes:
+                    return Partition.encode([model]), labels, clusters.assign_rows()[0]
+            labels = clusters.cells
         is_remainder = labels == REMAINDER_LABEL
         labels, cells = group_rows(labels)
 
@@ -82,18 +110,13 @@ def train_partition(
             share = len(rows) / row_count
             if is_remainder[rows[0]]:
                 return _fit_cell(vectors, rows, query_count, REFINEMENT_COST * share, 0)
-            reserved_bytes = PLANE_BYTES_PER_ROW if clusters[rows[0]] else 0
-            return _fit_cell(vectors, rows, query_count * share, REFINEMENT_COST, reserved_bytes)
+            return _fit_cell(vectors, rows, query_count * share, REFINEMENT_COST, 0)
 
         # Small cells spend their time in Python, where more threads only contend for the GIL.
         models = map_in_threads(fit_cell, cells, min(thread_count, 4))
         # A query that is not in its nearest cell's ball is most likely in one of the widest.
         order = np.argsort([-model.typical_radius for model in models])
-        return (
-            Partition.encode([models[index] for index in order]),
-            np.argsort(order)[labels],
-            clusters,
-        )
+        return Partition.encode([models[index] for index in order]), np.argsort(order)[labels], None
 
 
 def _fit_cell(

@@ -10,9 +10,13 @@ from refbank.search.cpu.format.layout import (
     BOX_LANES,
     LEAF_ROWS,
     PANEL_AXES,
+    get_group_leaves,
     get_leaf_block,
+    has_target,
 )
 from refbank.search.cpu.format.projection import INFINITY, ZERO
+from refbank.search.cpu.query.head_scan import scan_heads
+from refbank.search.cpu.query.plane_slots import select_seed_leaves
 from refbank.search.cpu.query.refinement import refine_candidates, verify_candidates
 from refbank.search.cpu.query.scan import scan_visits, score_leaf
 from refbank.search.cpu.query.workspace import (
@@ -39,6 +43,7 @@ from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_poin
 
 MIN_BOX_AXES = 8
 SEED_LEAF_COUNT = 3
+MAX_SEED_LEAF_COUNT, LEAVES_PER_SEED = 6, 3000  # with leaf planes
 SEED_PREFETCH_BYTES = 2560
 # A query needs no seed if it has a row within this fraction of its distance to the center.
 SEEDED_BOUND_FRACTION = 0.25
@@ -171,6 +176,12 @@ def scan_chunk(
         first_group = block_index * BOX_LANES
         groups &= -1 << max(group_start - first_group, 0)
         groups &= (1 << min(group_end - first_group, BOX_LANES)) - 1
+        if groups and has_target(segment.leaf_planes):
+            scan_heads(search, partition, segment, first_group, groups, slot_count)
+            remaining = 0
+            for slot_index in range(slot_count):
+                remaining |= group_masks[slot_index]
+            groups &= remaining
         leaf_boxes = boxes + (block_count + block_index * BOX_LANES) * BOX_BLOCK_SIZE
         while groups:
             lane = find_first_bit(groups)
@@ -187,9 +198,9 @@ def scan_chunk(
                     workspace, block, count, visit, visitor_count
                 )
             else:
-                end = group_leaves[group + 1] if group + 1 < chunk.group_count else chunk.leaf_count
+                leaf_count = get_group_leaves(segment, chunk, group)[1]
                 added_count, visitor_count = _queue_group(
-                    workspace, end - group_leaves[group], count, visit, visitor_count
+                    workspace, leaf_count, count, visit, visitor_count
                 )
             for index in range(added_count):
                 visit[index].leaf += group_leaves[group]
@@ -214,18 +225,30 @@ def seed_slots(
     slot_start: int,
     slot_end: int,
     has_planes: bool,
+    has_near_groups: bool,
 ) -> None:
     """Verify, for each slot, the row with the lowest score in a few of the nearest leaves."""
     workspace, chunk = search.workspace, segment.chunks[cell_index]
     block_count, boxes = count_group_blocks(chunk), segment.boxes + chunk.box_start
     cell, visitors = partition.cells[cell_index], workspace.visitors
+    seed_count = SEED_LEAF_COUNT
+    if has_near_groups:
+        is_partial = search.is_seed_only != 0 or search.sufficient_distance > 0
+        seed_count = 2 + (0 if is_partial else chunk.leaf_count // LEAVES_PER_SEED)
+        seed_count = min(seed_count, MAX_SEED_LEAF_COUNT)
     for slot_index in range(slot_start, slot_end):
         slot, point = workspace.slots[slot_index], workspace.slot_points + slot_index * PANEL_AXES
         query = workspace.queries[slot.query]
-        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+        for position in range(slot_index * seed_count, (slot_index + 1) * seed_count):
             visitors[position] = -1
-        if query.row_id >= 0 and query.bound < SEEDED_BOUND_FRACTION * slot.norm:
+        if query.row_id >= 0 and (
+            has_near_groups or query.bound < SEEDED_BOUND_FRACTION * slot.norm
+        ):
             continue
+        if has_near_groups and slot.box_scale == 1:
+            seeds = visitors + slot_index * seed_count
+            if select_seed_leaves(workspace, partition, segment, slot_index, seeds, seed_count):
+                continue
         is_anchored = has_planes and slot.box_scale == 1 and slot.anchor < chunk.group_count
         group, group_distance = slot.anchor if is_anchored else 0, INFINITY
         for block_index in range(0 if is_anchored or chunk.group_count == 1 else block_count):
@@ -236,7 +259,7 @@ def seed_slots(
                 group = block_index * BOX_LANES + lane
         distances = measure_boxes(boxes + (block_count + group) * BOX_BLOCK_SIZE, point, slot)
         remaining = compare_at_most(distances, slot.box_limit)
-        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+        for position in range(slot_index * seed_count, (slot_index + 1) * seed_count):
             if remaining:
                 distances = mask_with_infinity(distances, remaining)
                 lane = find_first_bit(compare_at_most(distances, reduce_minimum(distances)))
@@ -247,7 +270,7 @@ def seed_slots(
                 if slot_index == slot_start:
                     block = get_leaf_block(segment, chunk, cell, visitors[position])
                     prefetch_bytes(block, min(cell.leaf_bytes, SEED_PREFETCH_BYTES))
-    count, total = int64(0), slot_end * SEED_LEAF_COUNT
+    count, total = int64(0), slot_end * seed_count
     for slot_index in range(slot_start, slot_end):
         if poll_cancellation(search):
             return
@@ -255,7 +278,7 @@ def seed_slots(
         query = workspace.queries[slot.query]
         excluded_ids = query.excluded_row_id, query.smaller_excluded_row_id
         candidate.slot, candidate.score, product_term = slot_index, INFINITY, ZERO
-        for position in range(slot_index * SEED_LEAF_COUNT, (slot_index + 1) * SEED_LEAF_COUNT):
+        for position in range(slot_index * seed_count, (slot_index + 1) * seed_count):
             if visitors[position] < 0:
                 break
             leaf_index = chunk.leaf_start + visitors[position]

@@ -10,6 +10,7 @@ from refbank.search.cpu.format.layout import (
     CODE_OFFSET,
     PANEL_AXES,
     get_stage_axes,
+    has_target,
 )
 from refbank.search.cpu.format.planes import bound_groups
 from refbank.search.cpu.format.projection import (
@@ -32,6 +33,7 @@ from refbank.search.cpu.query.boxes import (
     scan_chunk,
     seed_slots,
 )
+from refbank.search.cpu.query.plane_slots import choose_head_scale, combine_anchors, encode_pairs
 from refbank.search.cpu.query.reach import update_box_limit, update_reach
 from refbank.search.cpu.query.refinement import encode_offset
 from refbank.search.cpu.query.rounds import HOME_ROUND, LAST_ROUND, NEAREST_ROUND
@@ -110,14 +112,19 @@ def _add_slot(
     if row.norm > FAR_RATIO * radius and slot.squared_norm == 0:
         _measure_offset(search, subindex.partition, cell_index, slot)
     balance_coordinates(coordinates)
-    squared_norm = squared_error = ZERO
+    squared_norm = squared_error = head_scale = ZERO
+    anchors, divisor = subindex.partition.anchors, 0
+    if anchors.count:
+        head_scale, divisor = choose_head_scale(anchors, coordinates)
     for stage in range(cell.stage_count - 1, -1, -1):
         first_axis, axis_count = get_stage_axes(cell, stage)
         values, record = (
             coordinates + first_axis,
             get_slot_stage(workspace, cell, stage, slot_index),
         )
-        scale = compute_query_scale(values, axis_count, ABSOLUTE_MARGIN)
+        scale = head_scale
+        if stage > 1 or not anchors.count:
+            scale = compute_query_scale(values, axis_count, ABSOLUTE_MARGIN)
         codes = get_slot_codes(record)
         code_sum, stage_square, error = quantize_values(values, axis_count, scale, codes)
         record.factor, record.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
@@ -129,6 +136,8 @@ def _add_slot(
     slot.residual_gap = max(row.residual_low - subindex.residual_radii[cell_index], ZERO)
     slot.error = (compute_norm_bound(squared_error) + row.error) * ROUND_UP
     update_reach(workspace, cell, slot_index)
+    if anchors.count:
+        encode_pairs(workspace, cell, slot_index, divisor)
     slot.has_offset_codes, slot.seed_row = False, -1
     return True
 
@@ -182,13 +191,20 @@ def prepare_slots(
     workspace.counters.projections += member_end - start
     workspace.counters.slots += slot_end - start
     if slot_end > start and segment.chunks[cell_index].leaf_count:
-        has_planes = _has_planes(subindex, cell_index, 0)
+        has_planes, has_halves = _has_planes(subindex, cell_index, 0), False
         if has_planes:
             group_count = 0 if active.is_seed_only else segment.chunks[cell_index].group_count
             slot_count = search.schedule.split_member_count if is_split else slot_end
-            bound_groups(search, subindex.planes, group_count, start, slot_end, slot_count)
+            has_halves = round_index != LAST_ROUND and has_target(segment.leaf_planes)
+            bound_groups(
+                search, subindex.planes, group_count, start, slot_end, slot_count, has_halves
+            )
         if round_index != LAST_ROUND:
-            seed_slots(search, partition, segment, cell_index, start, slot_end, has_planes)
+            seed_slots(
+                search, partition, segment, cell_index, start, slot_end, has_planes, has_halves
+            )
+    if partition.anchors.count and not active.is_seed_only:
+        combine_anchors(workspace, partition, start, slot_end)
     if is_split and not active.is_seed_only:
         for slot_index in range(slot_end, end):
             workspace.slots[slot_index].box_limit = np.nan

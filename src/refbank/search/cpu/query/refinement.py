@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numba import int64
 
-from refbank.search.cpu.format.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT
+from refbank.search.cpu.format.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT, has_target
 from refbank.search.cpu.format.projection import (
     ROUND_UP,
     find_largest_magnitude,
@@ -15,15 +15,15 @@ from refbank.search.cpu.format.projection import (
     subtract_center,
 )
 from refbank.search.cpu.query.deferred_rows import defer_candidates
-from refbank.search.cpu.query.reach import is_within_reach, record_row
+from refbank.search.cpu.query.reach import WIDE_MARGIN, is_within_reach, record_row
 from refbank.search.cpu.query.workspace import get_score_limit
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
-from refbank.search.cpu.runtime.products import multiply_nibbles
+from refbank.search.cpu.runtime.products import multiply_nibbles, multiply_signed_bytes
 from refbank.search.cpu.runtime.simd import find_first_bit, prefetch_bytes
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
-PREFETCHED_ROWS = 4
+PREFETCHED_ROWS, PREFETCHED_COPIES = 4, 3
 PREFETCHED_RESIDUALS = 24
 
 
@@ -116,6 +116,7 @@ def encode_offset(
     code_sum, _, error = quantize_values(offsets, width, scale, codes)
     slot.nibble_factor, slot.nibble_bias = -2 * scale, -NIBBLE_MIDPOINT * code_sum
     slot.nibble_error, slot.has_offset_codes = 2 * (error + slot.error) * ROUND_UP, True
+    slot.offset_error, slot.offset_square = error, multiply_signed_bytes(codes, codes, width)[0]
 
 
 @compile_inline
@@ -125,6 +126,36 @@ def score_residual(
     """Return what the 4-bit codes add to the score of one row, or of a vector of rows."""
     score = squared_norm - slot.nibble_error * residual_norm
     return score + (product + slot.nibble_bias) * (slot.nibble_factor * scale)
+
+
+@compile_inline
+def _test_row_copies(
+    workspace: StructPointer, copies: StructPointer, width: int, count: int
+) -> int:
+    """Keep the candidates whose int8 copy is within reach, and return their number."""
+    candidates, kept_count = workspace.candidates, int64(0)
+    for index in range(-PREFETCHED_COPIES, count):
+        if index + PREFETCHED_COPIES < count:
+            row = candidates[index + PREFETCHED_COPIES].row
+            prefetch_bytes(copies.codes + row * width, width)
+            prefetch_bytes(copies.records[row], 1)
+        if index < 0:
+            continue
+        candidate, kept = candidates[index], candidates[kept_count]
+        slot, record = workspace.slots[candidate.slot], copies.records[candidate.row]
+        offsets, codes = (
+            workspace.slot_offsets + candidate.slot * width,
+            copies.codes + candidate.row * width,
+        )
+        product, row_square = multiply_signed_bytes(offsets, codes, width)
+        scale, row_scale = np.float64(slot.nibble_factor) / -2, np.float64(record.scale)
+        squares = scale * scale * slot.offset_square + row_scale * row_scale * row_square
+        square = squares * (1 - WIDE_MARGIN) - 2 * scale * row_scale * product
+        reach = np.float64(workspace.queries[slot.query].bound) + slot.offset_error + record.error
+        kept.slot, kept.row = candidate.slot, candidate.row
+        kept.score, kept.error = candidate.score, candidate.error
+        kept_count += square <= reach * reach
+    return int(kept_count)
 
 
 @compile_function
@@ -172,4 +203,6 @@ def refine_candidates(
     if count and search.deferral.is_enabled:
         defer_candidates(search, partition, segment, cell_index, count)
     elif count:
+        if has_target(segment.row_copies) and partition.cells[cell_index].has_residuals:
+            count = _test_row_copies(workspace, segment.row_copies.target, partition.width, count)
         verify_candidates(search, segment, partition.cells[cell_index], count)

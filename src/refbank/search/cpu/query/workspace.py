@@ -7,9 +7,10 @@ from contextlib import suppress
 from typing import Any
 
 import numpy as np
-from numba import float32, float64, int8, int32, int64, uint8
+from numba import float32, float64, int8, int32, int64, uint8, uint16
 from numba.types import CPointer
 
+from refbank.search.cpu.format.anchors import ANCHOR_CHOICE, allocate_anchor_choice
 from refbank.search.cpu.format.centers import (
     CENTER_BATCH_ROWS,
     CENTER_BUFFERS,
@@ -20,6 +21,7 @@ from refbank.search.cpu.format.layout import (
     HOMES,
     LEAF_ROWS,
     MAX_STAGE_COUNT,
+    NEAR_GROUP_COUNT,
     PANEL_AXES,
     RESIDUAL,
     SKETCH_AXES,
@@ -29,6 +31,7 @@ from refbank.search.cpu.format.layout import (
 from refbank.search.cpu.format.projection import PROJECTION, allocate_projection
 from refbank.search.cpu.runtime.compiler import compile_inline
 from refbank.search.cpu.runtime.structs import (
+    Pointer,
     Struct,
     StructPointer,
     StructType,
@@ -36,6 +39,7 @@ from refbank.search.cpu.runtime.structs import (
     cast_pointer,
     create_struct,
 )
+from refbank.search.cpu.runtime.tiles import TILE_BYTES, TILE_CONFIGURATION
 
 BATCH_QUERIES = 1024
 MAX_BATCH_QUERIES = 10_240  # for the parts that a node merges, which then share each cell's reads
@@ -78,6 +82,8 @@ SLOT = StructType(
     nibble_factor=float32,
     nibble_bias=float32,
     nibble_error=float32,
+    offset_error=float32,  # of `slot_offsets`
+    offset_square=int32,  # the sum of their squares
     anchor=int32,  # the nearest center, if the cell has planes
     query=int32,
     seed_row=int32,  # already verified in the first segment, or -1
@@ -89,6 +95,56 @@ SLOT_STAGE = StructType(
     "SlotStage", factor=float32, bias=int32, tail_factor=float32, limit=float32, slope=float32
 )
 SLOT_STAGE_BYTES = 32
+# What the integer scan reads of a slot is in three sections of one array: its int8 codes of the
+# first 64 axes, its `PLANE_SLOT`, and for each of the two stages a pair of int16 factors, of a
+# row's term and of its tail norm. The sections' odd size avoids cache set conflicts.
+HEAD_SLOT_BYTES = 64
+HEAD_SECTION_BYTES = (MAX_BATCH_QUERIES + 21) * HEAD_SLOT_BYTES
+PLANE_SLOT = StructType(
+    "PlaneSlot",
+    table_offsets=int64,  # four uint16
+    lane_offsets=int64,  # for each stage, two int16 values that start AVX2's sums
+    weights=int32,  # four int8
+    bias=int32,  # cancels the offset of both stages' products
+    term=float32,
+    scale=float32,
+    inverse_unit=float32,
+    threshold_offset=float32,
+    is_eligible=int32,  # for the integer scan
+)
+LANE_OFFSETS = 8  # the byte offset of that field
+CHUNK_SLOTS = 1024  # are scanned together
+LIST_ENTRIES = CHUNK_SLOTS + 64
+SAVED_ENTRIES = LIST_ENTRIES + 21  # avoids cache set conflicts between the two buffers
+# A thread's state in `head_scan.py`.
+HEAD_SCAN = StructType(
+    "HeadScan",
+    first_slot=int64,  # of the chunk
+    records=CPointer(int8),  # the chunk's first `SLOT_STAGE`
+    codes=CPointer(int8),  # of its first slot
+    pairs=CPointer(int8),
+    thresholds=CPointer(int8),  # int32 [stage][slot of the chunk][half]
+    block_bytes=int64,
+    upcoming_block=CPointer(uint8),
+    prefetched_bytes=int64,
+    upcoming_leaf=int64,
+    upcoming_leaves=CPointer(uint8),
+    upcoming_bytes=int64,
+    prefetched_leaf_bytes=int64,
+    candidate_count=int64,
+    candidate_counts=CPointer(int32),  # [slot], in the current groups
+    list_starts=CPointer(int64),  # of 16 halves, their end, and 32 quarters
+    list_counts=CPointer(int64),
+    saved=CPointer(int32),
+    tiles=CPointer(
+        int64
+    ),  # each has its start in `first_lists`, its half, and whether it is its first
+    tile_buffers=CPointer(int8),
+    tile_configuration=CPointer(uint8),
+    **dict.fromkeys(("entries", "numbers", "group_masks", "visitors"), CPointer(uint16)),
+    **dict.fromkeys(("half_masks", "first_lists", "second_lists"), CPointer(uint16)),
+    **dict.fromkeys(("second_masks", "positions", "row_masks", "hits"), CPointer(uint16)),
+)
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
 CANDIDATE = StructType("Candidate", slot=int32, row=int32, score=float32, error=float32)
@@ -113,6 +169,10 @@ COUNTERS = StructType(
     multiplications=int64,
     refinements=int64,
     verifications=int64,
+    plane_tests=int64,
+    first_scans=int64,
+    second_scans=int64,
+    third_scans=int64,
 )
 # The slots of one cell. A thread has its own, and uses the shared ones for a cell that is split.
 SLOT_TABLE = StructType(
@@ -122,6 +182,7 @@ SLOT_TABLE = StructType(
     stages=CPointer(int8),  # [stage][slot]
     offsets=CPointer(int8),
     group_bounds=CPointer(float32),  # [group / 16][slot][16]
+    head_slots=CPointer(int8),
 )
 # A cell that has members in the current round.
 ACTIVE_CELL = StructType(
@@ -187,11 +248,15 @@ WORKSPACE = StructType(
     slot_stages=CPointer(int8),
     slot_offsets=CPointer(int8),
     group_bounds=CPointer(float32),
+    head_slots=CPointer(int8),
+    anchor_choice=ANCHOR_CHOICE,
+    head_scan=HEAD_SCAN,
     is_first_segment=int64,
     best_candidates=CPointer(int32),  # [slot]
     sketches=CPointer(float32),
     component_ends=CPointer(int32),
     plane_scores=CPointer(float32),
+    near_groups=CPointer(int32),  # [slot][rank]; includes anchors without a group
     slot_numbers=CPointer(int32),  # 0, 1, 2, ...
     group_masks=CPointer(int32),
     group_slots=CPointer(int32),
@@ -225,6 +290,7 @@ SEARCH = StructType(
     queries=QUERY,
     sufficient_distance=float64,  # a query stops at any row that is nearer than this
     is_seed_only=int64,
+    min_tile_visitors=int64,  # of a block that is scanned with AMX tiles
     deferral=DEFERRAL,
     cancellation_flags=CPointer(int64),  # set by another thread
 )
@@ -236,7 +302,7 @@ _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
 def use_slot_table(workspace: StructPointer, table: StructPointer) -> None:
     workspace.slots, workspace.slot_points = table.slots, table.points
     workspace.slot_stages, workspace.slot_offsets = table.stages, table.offsets
-    workspace.group_bounds = table.group_bounds
+    workspace.group_bounds, workspace.head_slots = table.group_bounds, table.head_slots
 
 
 @compile_inline
@@ -251,6 +317,21 @@ def get_slot_stage(
 
 
 @compile_inline
+def get_head_codes(workspace: StructPointer, slot_index: int) -> Pointer:
+    return workspace.head_slots + slot_index * HEAD_SLOT_BYTES
+
+
+@compile_inline
+def get_plane_slot(head_codes: Pointer) -> StructPointer:
+    return cast_pointer(head_codes + HEAD_SECTION_BYTES, PLANE_SLOT)
+
+
+@compile_inline
+def get_head_pairs(workspace: StructPointer, slot_index: int) -> Pointer:
+    return cast_pointer(workspace.head_slots + 2 * HEAD_SECTION_BYTES, int32) + 2 * slot_index
+
+
+@compile_inline
 def get_score_limit(slot: StructPointer, error: Any) -> Any:
     """Return the largest score of a row within reach of a `SLOT` or a `SLOT_STAGE`.
 
@@ -258,6 +339,29 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
     It may be a vector of several rows' errors.
     """
     return slot.limit + error * (slot.slope + error)
+
+
+def _allocate_head_scan(query_count: int) -> Struct:
+    sizes = dict.fromkeys(("visitors", "half_masks", "positions", "row_masks", "hits"), 1)
+    sizes |= {"first_lists": 3 * 17, "second_lists": 33, "second_masks": 2}
+    fields: dict[str, Any] = {
+        name: 0 if dtype is None else np.empty(0, dtype)
+        for name, dtype in HEAD_SCAN.target_dtypes.items()
+    }
+    fields |= {name: allocate_aligned(n * LIST_ENTRIES, np.uint16) for name, n in sizes.items()}
+    fields["numbers"] = np.arange(LIST_ENTRIES, dtype=np.uint16)
+    fields["entries"] = 8 * fields["numbers"]
+    fields["group_masks"] = allocate_aligned(query_count + 32, np.uint16)
+    fields["candidate_counts"] = allocate_aligned(query_count, np.int32)
+    fields["thresholds"] = allocate_aligned(2 * HEAD_SLOT_BYTES * LIST_ENTRIES, np.int8)
+    fields["list_starts"], fields["list_counts"] = np.zeros((2, 64), np.int64)
+    fields["saved"] = allocate_aligned(2 * 16 * SAVED_ENTRIES, np.int32)
+    fields["tiles"], fields["tile_configuration"] = (
+        np.zeros(CHUNK_SLOTS, np.int64),
+        TILE_CONFIGURATION,
+    )
+    fields["tile_buffers"] = allocate_aligned(12 * TILE_BYTES, np.int8)
+    return Struct(HEAD_SCAN, [fields])
 
 
 def _allocate_workspace(
@@ -277,6 +381,7 @@ def _allocate_workspace(
         stages=allocate_aligned(MAX_BATCH_QUERIES * stage_bytes, np.int8),
         offsets=allocate_aligned(query_count * width, np.int8),
         group_bounds=allocate_aligned(query_count * plane_column_count, np.float32),
+        head_slots=allocate_aligned(3 * HEAD_SECTION_BYTES, np.int8),
     )
     shared = create_struct(
         SHARED,
@@ -307,11 +412,15 @@ def _allocate_workspace(
         slot_stages=table.get_field("stages"),
         slot_offsets=table.get_field("offsets"),
         group_bounds=table.get_field("group_bounds"),
+        head_slots=table.get_field("head_slots"),
+        anchor_choice=allocate_anchor_choice(),
+        head_scan=_allocate_head_scan(query_count),
         is_first_segment=True,
         best_candidates=allocate_aligned(query_count, np.int32),
         sketches=allocate_aligned(CENTER_BATCH_ROWS * SKETCH_AXES, np.float32),
         component_ends=allocate_aligned(plane_column_count, np.int32),
         plane_scores=allocate_aligned(CENTER_BATCH_ROWS * plane_column_count, np.float32),
+        near_groups=allocate_aligned(query_count * NEAR_GROUP_COUNT, np.int32),
         slot_numbers=np.arange(query_count + 16, dtype=np.int32),
         group_masks=allocate_aligned(query_count + 16, np.int32),
         group_slots=allocate_aligned(query_count + 16, np.int32),

@@ -16,7 +16,7 @@ from refbank.search.cpu.runtime.kernel_cache import KernelCache
 Kernel = Callable[..., Any]
 
 # NUMBA_CPU_NAME and NUMBA_CPU_FEATURES override the host's CPU.
-_CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
 _BYTE_DOT_PRODUCT = """
 define i32 @multiply(<16 x i8> %first, <16 x i8> %second) {
   %left = sext <16 x i8> %first to <16 x i32>
@@ -36,13 +36,13 @@ def _has_arm_dot_product() -> bool:
     binding.initialize_native_target()
     binding.initialize_native_asmprinter()
     cpu_name = binding.get_host_cpu_name() if config.CPU_NAME is None else config.CPU_NAME
-    machine = binding.Target.from_triple(triple).create_target_machine(cpu_name, _CPU_FEATURES)
+    machine = binding.Target.from_triple(triple).create_target_machine(cpu_name, CPU_FEATURES)
     return "sdot" in machine.emit_assembly(binding.parse_assembly(_BYTE_DOT_PRODUCT))
 
 
 def detect_instruction_set() -> str:
     """Return the fastest path that Numba's target supports."""
-    enabled = set(_CPU_FEATURES.split(","))
+    enabled = set(CPU_FEATURES.split(","))
     if {"+avx512vnni", "+avx512bw"} <= enabled:
         return "avx512_vnni"
     if "+avx2" in enabled:

@@ -20,6 +20,7 @@ from refbank.search.cpu.runtime.products import (
     QUERY_CODE_LIMIT,
     STEP_BYTES,
     emit_byte_products,
+    emit_ordered_add,
     emit_prefetch_step,
     emit_steps,
     emit_widening_add,
@@ -92,12 +93,6 @@ def _emit_offset_correction(builder: Any, query: Any, byte_count: int) -> Any:
     return builder.neg(sums)
 
 
-def _emit_ordered_add(builder: Any, first: Any, second: Any) -> Any:
-    """An empty instruction keeps LLVM from reordering the additions, which spills the sums."""
-    total = builder.add(first, second)
-    return builder.asm(ir.FunctionType(_WORDS, [_WORDS]), "", "=x,0", [total], True)
-
-
 def _emit_block(
     builder: Any, matrix: Any, queries: list[Any], byte_count: int, source: Any, target: Any
 ) -> None:
@@ -118,7 +113,7 @@ def _emit_block(
                 codes = emit_broadcast(builder, codes, _REGISTER.count)
                 for offset, elements in zip(offsets, rows, strict=True):
                     products = emit_byte_products(builder, elements, codes)
-                    sums[line, offset] = _emit_ordered_add(builder, sums[line, offset], products)
+                    sums[line, offset] = emit_ordered_add(builder, sums[line, offset], products)
         for (line, offset), words in sums.items():
             total = emit_load(builder, emit_address(source, line, offset), _REGISTER)
             total = emit_widening_add(builder, total, builder.add(words, corrections[line]))

@@ -72,7 +72,7 @@ def emit_prefetch(builder: Any, pointer: Any, byte_count: Any, unit_bytes: int) 
             emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
 
 
-def _create_generator(emit: Callable[..., Any]) -> Any:
+def create_generator(emit: Callable[..., Any]) -> Any:
     """Adapt `emit(builder, LLVM result type, *values)` to Numba's code generator interface."""
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
@@ -147,7 +147,7 @@ def fold_minimum(typing_context: Any, vector: Any) -> Any:
             value = builder.select(builder.fcmp_ordered("<", low, high), low, high)
         return value
 
-    return VectorType(types.float32, REGISTER_LANES)(vector), _create_generator(emit)
+    return VectorType(types.float32, REGISTER_LANES)(vector), create_generator(emit)
 
 
 def _define_reduction(name: str, *initial_values: Any) -> Any:
@@ -158,7 +158,7 @@ def _define_reduction(name: str, *initial_values: Any) -> Any:
         return emit_call(builder, full_name, result_type, *initial_values, vector, flags=flags)
 
     def reduce_lanes(typing_context: Any, vector: Any) -> Any:
-        return vector.dtype(vector), _create_generator(emit)
+        return vector.dtype(vector), create_generator(emit)
 
     return intrinsic(reduce_lanes)
 
@@ -172,14 +172,14 @@ reduce_maximum = _define_reduction("fmax")
 def create_zeros(typing_context: Any, lane_count: Any) -> Any:
     """Return a float32 vector of zeros."""
     signature = VectorType(types.float32, lane_count.literal_value)(lane_count)
-    return signature, _create_generator(lambda builder, result_type, _: result_type(None))
+    return signature, create_generator(lambda builder, result_type, _: result_type(None))
 
 
 @intrinsic(prefer_literal=True)
 def load_vector(typing_context: Any, pointer: Any, lane_count: Any) -> Any:
     """Return `pointer[:lane_count]`; `lane_count` is a constant."""
     signature = VectorType(pointer.dtype, lane_count.literal_value)(pointer, lane_count)
-    return signature, _create_generator(
+    return signature, create_generator(
         lambda builder, result_type, address, _: emit_load(builder, address, result_type)
     )
 
@@ -194,7 +194,7 @@ def load_prefix(typing_context: Any, pointer: Any, count: Any) -> Any:
         name = "llvm.masked.load.v16f32.p0"
         return emit_call(builder, name, result_type, address, INT32(1), mask, result_type(None))
 
-    return VectorType(types.float32, 16)(pointer, types.int32), _create_generator(emit)
+    return VectorType(types.float32, 16)(pointer, types.int32), create_generator(emit)
 
 
 @intrinsic
@@ -208,13 +208,13 @@ def store_vector(typing_context: Any, pointer: Any, vector: Any) -> Any:
             value = builder.trunc(value, ir.VectorType(element, vector.lane_count))
         builder.store(value, builder.bitcast(address, value.type.as_pointer()), align=1)
 
-    return types.void(pointer, vector), _create_generator(emit)
+    return types.void(pointer, vector), create_generator(emit)
 
 
 @intrinsic
 def convert_to_float(typing_context: Any, vector: Any) -> Any:
     """Convert signed integer lanes to float32."""
-    return VectorType(types.float32, vector.lane_count)(vector), _create_generator(
+    return VectorType(types.float32, vector.lane_count)(vector), create_generator(
         lambda builder, result_type, value: builder.sitofp(value, result_type)
     )
 
@@ -224,7 +224,7 @@ def _define_unary_function(name: str) -> Any:
         return emit_call(builder, f"llvm.{name}.v{result_type.count}f32", result_type, vector)
 
     def transform_lanes(typing_context: Any, vector: Any) -> Any:
-        return vector(vector), _create_generator(emit)
+        return vector(vector), create_generator(emit)
 
     return intrinsic(transform_lanes)
 
@@ -253,7 +253,7 @@ def mask_with_infinity(typing_context: Any, vector: Any, mask: Any) -> Any:
         kept = builder.bitcast(builder.trunc(bits, ir.IntType(count)), ir.VectorType(INT1, count))
         return builder.select(kept, value, result_type([float("inf")] * count))
 
-    return vector(vector, types.int64), _create_generator(emit)
+    return vector(vector, types.int64), create_generator(emit)
 
 
 @intrinsic
@@ -267,7 +267,7 @@ def apply_hadamard(typing_context: Any, vector: Any) -> Any:
             value = builder.fadd(builder.fmul(value, signs), partners)
         return builder.fmul(value, result_type([0.25] * 16))
 
-    return vector(vector), _create_generator(emit)
+    return vector(vector), create_generator(emit)
 
 
 def _emit_vector_selection(builder: Any, result_type: Any, *arguments: Any) -> Any:
@@ -315,13 +315,13 @@ def select_by_mask(
     """
     # LLVM miscompiles its target-independent `llvm.experimental.vector.compress` for SVE.
     emit = _emit_vector_selection if INSTRUCTION_SET == "avx512_vnni" else _emit_scalar_selection
-    return types.int64(target, values, masks, types.int32, types.int32), _create_generator(emit)
+    return types.int64(target, values, masks, types.int32, types.int32), create_generator(emit)
 
 
 @intrinsic
 def find_first_bit(typing_context: Any, mask: Any) -> Any:
     """Return the index of the lowest set bit of `mask`, or 64 if it is zero."""
-    return types.int64(types.int64), _create_generator(
+    return types.int64(types.int64), create_generator(
         lambda builder, result_type, bits: builder.cttz(bits, INT1(0))
     )
 
@@ -329,14 +329,14 @@ def find_first_bit(typing_context: Any, mask: Any) -> Any:
 @intrinsic
 def count_bits(typing_context: Any, mask: Any) -> Any:
     """Return the number of set bits of `mask`."""
-    return types.int64(types.int64), _create_generator(
+    return types.int64(types.int64), create_generator(
         lambda builder, result_type, bits: builder.ctpop(bits)
     )
 
 
 def _define_prefetch(unit_bytes: int) -> Any:
     def prefetch_units(typing_context: Any, pointer: Any, byte_count: Any) -> Any:
-        return types.void(pointer, types.int64), _create_generator(
+        return types.void(pointer, types.int64), create_generator(
             lambda builder, _, address, count: emit_prefetch(builder, address, count, unit_bytes)
         )
 

@@ -1,0 +1,288 @@
+"""The innermost loops of the integer scan: leaf planes, then the first 32 and 64 axes.
+
+Each runs over a list of visitors, and writes a mask for each. An entry is 8 times a slot's number
+within a chunk of slots.
+"""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+import numpy as np
+from numba import int32, uint16
+
+from refbank.search.cpu.format.layout import (
+    BLOCK_CENTERS,
+    BLOCK_HALVES,
+    BLOCK_TABLE,
+    ERROR_VECTOR,
+    HEAD_AXES,
+    INVERSE_SCALE_VECTOR,
+    LEAF_ROWS,
+    LEAF_VECTOR_BYTES,
+    QUARTER_ROWS,
+    REACH_FACTOR,
+    SCALE_VECTOR,
+    TABLE_BASE_VECTOR,
+    TABLE_STEP_VECTOR,
+    TERM_VECTOR,
+)
+from refbank.search.cpu.query.workspace import (
+    CHUNK_SLOTS,
+    HEAD_SECTION_BYTES,
+    HEAD_SLOT_BYTES,
+    LANE_OFFSETS,
+    LIST_ENTRIES,
+    SLOT_STAGE,
+    get_plane_slot,
+)
+from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
+from refbank.search.cpu.runtime.head_products import (
+    FIRST_TILE,
+    TILE,
+    add_integers,
+    add_pair_products,
+    broadcast_integer,
+    combine_table_rows,
+    fill_padding,
+    hide_pointer,
+    load_entries,
+    load_rows,
+    multiply_pairs,
+    multiply_rows,
+    prefetch_line,
+    store_integers,
+    store_pass_mask,
+    truncate_thresholds,
+)
+from refbank.search.cpu.runtime.simd import (
+    Vector,
+    compare_at_most,
+    convert_to_float,
+    load_vector,
+    map_tuple,
+)
+from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
+
+ENTRY_SCALE = 8  # An entry is the byte offset of a slot's pairs, and an eighth of the others'.
+SECOND_THRESHOLDS = (CHUNK_SLOTS + 11) * HEAD_SLOT_BYTES
+LINE_BYTES = 4 * LEAF_ROWS  # of 4 axes of a leaf
+# From the start of a leaf.
+FIRST_CODES = 2 * LEAF_VECTOR_BYTES
+SECOND_CODES = FIRST_CODES + LEAF_ROWS * HEAD_AXES + LEAF_VECTOR_BYTES
+# The lists of a block's halves are followed by the masks of their low and of their high quarters.
+LOW_MASKS = BLOCK_HALVES * LIST_ENTRIES + 96
+HIGH_MASKS = 2 * LOW_MASKS
+_LANE_OFFSETS = HEAD_SECTION_BYTES + LANE_OFFSETS
+_FIRST_INDICES, _INDICES = tuple(range(FIRST_TILE)), tuple(range(TILE))
+
+
+class PlaneTest(NamedTuple):
+    block: Pointer
+    records: Pointer
+    thresholds: Pointer
+    has_first_stage: bool
+
+
+@compile_inline
+def _get_codes(entry: int, codes: Pointer) -> Pointer:
+    return hide_pointer(codes + ENTRY_SCALE * entry)
+
+
+@compile_inline
+def load_word(start: Pointer, offset: int) -> np.int32:
+    return np.int32(cast_pointer(start + offset, int32)[0])
+
+
+@compile_inline
+def _broadcast_zero(_: int) -> Vector:
+    return broadcast_integer(0)
+
+
+@compile_inline
+def _broadcast_bias(codes: Pointer) -> Vector:
+    return broadcast_integer(get_plane_slot(codes).bias)
+
+
+@compile_inline
+def _multiply_pairs(entry: int, slot_pairs: Pointer, row_pairs: Vector) -> Vector:
+    return multiply_pairs(row_pairs, load_word(slot_pairs, entry))
+
+
+@compile_inline
+def _load_field(test: PlaneTest, start: int) -> Vector:
+    return load_vector(cast_pointer(test.block, np.float32) + start, BLOCK_HALVES)
+
+
+@compile_inline
+def _prefetch_lines(start: Pointer, offset: int, end: int) -> int:
+    """Prefetch two lines unless `offset` has reached `end`, and return the next offset."""
+    if offset >= end:
+        return offset
+    prefetch_line(start + offset)
+    prefetch_line(start + (offset + 64))
+    return offset + 128
+
+
+@compile_inline
+def _combine_supports(codes: Pointer, test: PlaneTest) -> Vector:
+    slot = get_plane_slot(codes)
+    sums = combine_table_rows(test.block + BLOCK_TABLE, cast_pointer(slot, uint16), slot.weights)
+    supports = convert_to_float(sums) * _load_field(test, TABLE_STEP_VECTOR)
+    return supports + _load_field(test, TABLE_BASE_VECTOR)
+
+
+@compile_inline
+def _test_plane(
+    entry: int,
+    codes: Pointer,
+    first: Vector,
+    second: Vector,
+    index: int,
+    test: PlaneTest,
+    masks: Pointer,
+) -> int:
+    slot, record = (
+        get_plane_slot(codes),
+        cast_pointer(test.records + ENTRY_SCALE * entry, SLOT_STAGE),
+    )
+    supports = _combine_supports(codes, test)
+    limits = _load_field(test, ERROR_VECTOR) * record.slope + record.limit
+    later_products, factors = convert_to_float(second), _load_field(test, SCALE_VECTOR) * slot.scale
+    bounds = convert_to_float(first) * factors + (limits * REACH_FACTOR + supports)
+    masks[index] = compare_at_most(slot.term, later_products * factors + bounds)
+
+    excesses = (_load_field(test, TERM_VECTOR) - limits) * _load_field(test, INVERSE_SCALE_VECTOR)
+    thresholds = excesses * slot.inverse_unit + slot.threshold_offset
+    target = test.thresholds + ENTRY_SCALE * entry
+    store_integers(target + SECOND_THRESHOLDS, truncate_thresholds(thresholds))
+    if test.has_first_stage:
+        store_integers(target, truncate_thresholds(thresholds - later_products))
+    return 0
+
+
+@compile_function
+def test_planes(scan: StructPointer, block: Pointer, count: int, has_first_stage: bool) -> None:
+    """Write each visitor's mask of the block's halves within reach, and its thresholds for them."""
+    centers, visitors, masks = block + BLOCK_CENTERS, scan.visitors, scan.half_masks
+    rows = load_rows(centers, centers + BLOCK_HALVES * HEAD_AXES, 4 * BLOCK_HALVES)
+    test, slot_codes = PlaneTest(block, scan.records, scan.thresholds, has_first_stage), scan.codes
+    upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
+    for start in range(0, count, TILE):
+        prefetched = _prefetch_lines(upcoming, prefetched, end)
+        entries = load_entries(visitors + start, TILE)
+        codes = map_tuple(_get_codes, entries, slot_codes)
+        biases, zeros = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
+        first, second = multiply_rows(rows, codes, HEAD_AXES, _LANE_OFFSETS, biases, zeros)
+        map_tuple(_test_plane, entries, codes, first, second, _INDICES, test, masks + start)
+    fill_padding(masks + count, 0)
+    scan.prefetched_bytes = prefetched
+
+
+@compile_inline
+def _test_quarters(
+    entry: int, low: Vector, high: Vector, index: int, thresholds: Pointer, visitors: Pointer
+) -> int:
+    threshold = load_word(thresholds, ENTRY_SCALE * entry)
+    store_pass_mask(visitors + (LOW_MASKS + index), low, threshold)
+    store_pass_mask(visitors + (HIGH_MASKS + index), high, threshold)
+    return 0
+
+
+@compile_function
+def scan_first_stage(
+    scan: StructPointer,
+    leaf_rows: Pointer,
+    pairs: Pointer,
+    half: int,
+    visitors: Pointer,
+    count: int,
+) -> None:
+    """Write the visitors' masks for both quarters of a half, and prefetch for the next block."""
+    matrix, slot_codes, slot_pairs = leaf_rows + FIRST_CODES, scan.codes, scan.pairs
+    rows = load_rows(matrix, matrix + 4 * QUARTER_ROWS, LINE_BYTES)
+    low_pairs, high_pairs = load_vector(pairs, 16), load_vector(pairs + QUARTER_ROWS, 16)
+    thresholds, list_end = hide_pointer(scan.thresholds + 4 * half), visitors + count
+    upcoming, prefetched, end = (
+        scan.upcoming_leaves,
+        scan.prefetched_leaf_bytes,
+        scan.upcoming_bytes,
+    )
+    for _ in range(0, count, FIRST_TILE):
+        prefetched = _prefetch_lines(upcoming, prefetched, end)
+        visitors = hide_pointer(visitors)
+        entries = load_entries(visitors, FIRST_TILE)
+        codes = map_tuple(_get_codes, entries, slot_codes)
+        low = map_tuple(_multiply_pairs, entries, slot_pairs, low_pairs)
+        high = map_tuple(_multiply_pairs, entries, slot_pairs, high_pairs)
+        low, high = multiply_rows(rows, codes, 0, _LANE_OFFSETS, low, high)
+        map_tuple(_test_quarters, entries, low, high, _FIRST_INDICES, thresholds, visitors)
+        visitors = visitors + FIRST_TILE
+    fill_padding(list_end + LOW_MASKS, 0)
+    fill_padding(list_end + HIGH_MASKS, 0)
+    scan.prefetched_leaf_bytes = prefetched
+
+
+@compile_inline
+def _test_quarter(
+    entry: int,
+    first: Vector,
+    second: Vector,
+    index: int,
+    row_pairs: Vector,
+    slot_pairs: Pointer,
+    thresholds: Pointer,
+    masks: Pointer,
+    saved: Pointer,
+) -> int:
+    products = add_integers(first, second)
+    store_integers(saved + index * QUARTER_ROWS, products)
+    sums = add_pair_products(products, row_pairs, load_word(slot_pairs, entry))
+    store_pass_mask(masks + index, sums, load_word(thresholds, ENTRY_SCALE * entry))
+    return 0
+
+
+@compile_function
+def scan_second_stage(
+    scan: StructPointer,
+    leaf_rows: Pointer,
+    pairs: Pointer,
+    half: int,
+    visitors: Pointer,
+    count: int,
+    masks: Pointer,
+    saved: Pointer,
+) -> None:
+    """Write the visitors' masks and products for one quarter.
+
+    It starts again from axis 0, because the first stage's sums would overflow the L1 cache.
+    """
+    rows = load_rows(leaf_rows + FIRST_CODES, leaf_rows + SECOND_CODES, LINE_BYTES)
+    row_pairs, slot_codes, slot_pairs = load_vector(pairs, QUARTER_ROWS), scan.codes, scan.pairs + 4
+    thresholds = hide_pointer(scan.thresholds + (SECOND_THRESHOLDS + 4 * half))
+    upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
+    masks_end = masks + count
+    for _ in range(0, count, TILE):
+        prefetched = _prefetch_lines(upcoming, prefetched, end)
+        visitors, masks, saved = hide_pointer(visitors), hide_pointer(masks), hide_pointer(saved)
+        entries = load_entries(visitors, TILE)
+        codes, zeros = (
+            map_tuple(_get_codes, entries, slot_codes),
+            map_tuple(_broadcast_zero, entries),
+        )
+        first, second = multiply_rows(rows, codes, HEAD_AXES, _LANE_OFFSETS, zeros, zeros)
+        map_tuple(
+            _test_quarter,
+            entries,
+            first,
+            second,
+            _INDICES,
+            row_pairs,
+            slot_pairs,
+            thresholds,
+            masks,
+            saved,
+        )
+        visitors, masks, saved = visitors + TILE, masks + TILE, saved + TILE * QUARTER_ROWS
+    fill_padding(masks_end, 0)
+    scan.prefetched_bytes = prefetched

@@ -111,6 +111,8 @@ def test_a_sync_renews_the_cap_and_sends_the_stations_decisions(line):
         threshold = calibrate(line, station, 0.4, operator="Ana").threshold
         with pytest.raises(errors.InvalidInputError, match="line break"):
             station.remove_known_defect("stain", operator="A\nB")
+        with pytest.raises(errors.InvalidInputError, match="surrogates"):
+            station.remove_known_defect("stain", reason="caf\udce9")
         station.remove_known_defect("stain", operator="Bo", reason="a good part too")
     with line.open_station() as station:  # The decisions are stored until a sync.
         for _ in range(2):

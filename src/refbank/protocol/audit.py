@@ -49,12 +49,15 @@ class AuditQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 class ReasonQuery(msgspec.Struct, frozen=True):
     reason: Text | None = None  # for the audit log
 
+    def __post_init__(self) -> None:
+        (self.reason or "").encode()  # It refuses surrogates, which no request can carry.
 
-class StationAttribution(msgspec.Struct, frozen=True, kw_only=True):
+
+class StationAttribution(ReasonQuery, frozen=True, kw_only=True):
     operator: Operator | None = None
-    reason: Text | None = None
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         if self.operator is not None and not self.operator.isprintable():
             raise ValueError(f"operator={self.operator!r} has a line break or a control character")
 

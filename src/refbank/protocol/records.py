@@ -16,7 +16,7 @@ from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
 
-_MAX_CONCURRENT_COUNT = 64
+_MAX_CONCURRENT_COUNT = 64  # updates of one part type, on all nodes of its group
 
 RecordId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
 BlobDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
@@ -124,9 +124,9 @@ def compute_next_sequence(previous: LedgerRecord | None, now: float) -> int:
     return max(previous.sequence + 1 if previous else 0, int(now * 1000))
 
 
-def is_near_limit(value: int, limit: int) -> bool:
-    """Return whether concurrent additions, each within `limit`, might together exceed it."""
-    return value > min(0.9 * limit, limit - _MAX_CONCURRENT_COUNT)
+def is_near_limit(value: int, limit: int, increment: int = 1) -> bool:
+    """Return whether concurrent additions of `increment` might together exceed `limit`."""
+    return value > limit - _MAX_CONCURRENT_COUNT * increment
 
 
 def unite_records(records: Iterable[LedgerRecord]) -> list[LedgerRecord]:

@@ -71,7 +71,9 @@ def _check_limits(archive: Archive, parts: Sequence[StoredPart]) -> bool:
             f"{byte_count} bytes of patches; the limits are {max_count} parts and {max_bytes} "
             "bytes, so remove a part first"
         )
-    return is_near_limit(len(parts), max_count) or is_near_limit(byte_count, max_bytes)
+    return is_near_limit(len(parts), max_count) or is_near_limit(
+        byte_count, max_bytes, byte_count // len(parts)
+    )
 
 
 class EvaluationSets:

@@ -116,7 +116,7 @@ class Registrations:
                         f"cannot register defect_id={defect_id!r}: {subject} has reached the limit "
                         f"of {max_count} registered defects; see `refbank defects list`"
                     )
-            is_near = any(is_near_limit(new_count, limit) for _, new_count, limit in limits)
+            is_near = is_near_limit(count, evaluation.MAX_PART_TYPE_DEFECT_COUNT)
             return Update(replace(create_record(author), value=defect), is_near)
 
         await self._records.update_value(archive, key, decide, "register a defect", patches)

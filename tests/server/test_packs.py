@@ -19,9 +19,7 @@ from refbank.testing.waiting import wait_until
 @pytest.fixture
 def packer(nodes, monkeypatch):
     monkeypatch.setenv(PACK_BLOB_COUNT_VARIABLE, "4")
-    archives = SimpleNamespace(
-        list_opened=lambda: [nodes[0].archive], list_stored_names=lambda: "p"
-    )
+    archives = SimpleNamespace(list_opened=lambda: [nodes[0].archive], is_stored=bool)
     return Packer(archives, "0")
 
 

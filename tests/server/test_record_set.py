@@ -127,7 +127,7 @@ async def test_a_node_repeats_the_records_that_the_cluster_has_lost(nodes, creat
     await node.coordinator.transact(deletes=[keys.format_record_tail_prefix("p")])
     await node.archive.reconcile_copies()
     assert (node.archive.orphans, await list_records(node)) == ([], [])
-    archives = SimpleNamespace(list_opened=lambda: [node.archive])
+    archives = SimpleNamespace(list_with_orphans=lambda: [node.archive])
     await OrphanedRemovals(
         node.coordinator, archives, lambda archive, lost: RecordSet(archive).add_records(lost)
     ).repeat_all_removals()

@@ -89,6 +89,7 @@ class Archive:
         self.version = (store.history.get_head() or (0, ""))[0]  # the newest in the history index
         self.version_changed = Signal()
         self.notify_append: Callable[[], object] = lambda: None  # of an entry to the tail
+        self.notify_orphans: Callable[[], object] = lambda: None  # or of lost records
         self._catch_up_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0
@@ -363,6 +364,8 @@ class Archive:
                 extra={"fields": {"contribution_ids": list(map(get_contribution_id, orphans))}},
             )
         self.orphans = orphans
+        if orphans or self.lost_records:
+            self.notify_orphans()
 
         def record_orphans() -> None:
             self.copies.write_orphan_ids(orphans, self.store.history, tail)

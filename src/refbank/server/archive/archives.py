@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import Callable, Iterator
@@ -44,6 +45,7 @@ class Archives:
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
         self.batches = StoreBatches(coordinator)
         self._openings = SingleFlight()
+        self._orphaned_ids: set[str] = set()  # of the archives that have ever had orphans
         self.appended = Signal()  # An entry has been added to a tail of this node's group.
         self._scrubbing_errors: list[str] = []  # of the last pass
         self._verification: asyncio.Task[None] | None = None
@@ -79,6 +81,7 @@ class Archives:
             )
             archive.collector.is_suspended = self.is_collection_suspended
             archive.notify_append = self.appended.notify
+            archive.notify_orphans = functools.partial(self._orphaned_ids.add, part_type_id)
             self._archives[part_type_id] = archive
 
         while (archive := self._archives.get(part_type_id)) is None or archive.name != name:
@@ -94,6 +97,12 @@ class Archives:
     def list_opened(self) -> list[Archive]:
         tombstones = self._coordinator.catalog.tombstones
         return [archive for key, archive in self._archives.items() if key not in tombstones]
+
+    def list_with_orphans(self) -> list[Archive]:
+        """Return the opened archives that have orphans or lost records."""
+        ids = sorted(self._orphaned_ids.difference(self._catalog.tombstones))
+        archives = filter(None, map(self._archives.get, ids))
+        return [archive for archive in archives if archive.orphans or archive.lost_records]
 
     def list_cached_names(self) -> list[str]:
         """Return the part types of other groups of which this node has only recomputable files."""

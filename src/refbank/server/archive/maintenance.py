@@ -14,6 +14,7 @@ from refbank.server.concurrency import SingleFlight
 
 MAINTENANCE_SECONDS = 2.0
 _MAX_RUNNING_COUNT = 32
+_CHECKED_ARCHIVES_PER_SECOND = 300  # for lost blobs and due repairs
 # Of the archives without a change, as all are after a start. This leaves the node to its requests.
 _MAX_DUE_START_COUNT = 64
 # A collection costs as much for a small bank as for a large one, and frees little.
@@ -24,6 +25,7 @@ _SMALL_COLLECTIONS_PER_SECOND, _COLLECTION_BURST_SECONDS = 2.0, 60.0
 class ArchiveMaintenance:
     def __init__(self, catalog: Catalog, archives: Archives) -> None:
         self._catalog, self._next_collection_at = catalog, -math.inf
+        self._checked_at = -math.inf
         self._archives, self._changes = archives, catalog.watch_part_types()
         self._tasks, self._slots = SingleFlight(), asyncio.Semaphore(_MAX_RUNNING_COUNT)
         self._due_names: dict[str, None] = {}  # in the order of their turns
@@ -67,7 +69,10 @@ class ArchiveMaintenance:
 
     async def start_due_maintenance(self) -> None:
         """Call it every MAINTENANCE_SECONDS."""
-        due = [archive for archive in self._archives.list_opened() if archive.needs_maintenance]
+        due, now = [], time.monotonic()
+        if now - self._checked_at >= len(self._catalog.part_types) / _CHECKED_ARCHIVES_PER_SECOND:
+            due = [archive for archive in self._archives.list_opened() if archive.needs_maintenance]
+            self._checked_at = now
         stored = [archive for archive in due if self._archives.is_stored(archive.name)]
         self._due_names.update(dict.fromkeys(archive.name for archive in stored))
         names = [archive.name for archive in stored if archive.has_lost_blobs]

@@ -70,7 +70,7 @@ class OrphanedRemovals:
         if not self._peers.list_admitted([self._peers.member]):
             return
         names = self._catalog.names_by_id
-        archives = [a for a in self._archives.list_opened() if a.orphans or a.lost_records]
+        archives = self._archives.list_with_orphans()
         archives = [a for a in archives if names.get(a.part_type_id) == a.name]
         passes = [self._repeat_if_changed(a) for a in archives]
         for error in filter(None, await asyncio.gather(*passes, return_exceptions=True)):

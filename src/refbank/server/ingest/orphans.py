@@ -120,7 +120,7 @@ class Orphans:
     def _get_known_orphans(self) -> EntriesByPartType:
         """A deleted first part type's ID equals the name of its successor, so they share a key."""
         orphans = dict(self._archives.retained_orphans)
-        for archive in self._archives.list_opened():
+        for archive in self._archives.list_with_orphans():
             if archive.orphans:
                 orphans[archive.name] = orphans.get(archive.name, []) + archive.orphans
         return orphans

@@ -35,6 +35,7 @@ _MEASURED_BANKS_PER_SECOND = 30  # lengthens that interval on a node that caches
 _MAX_LOAD_SECONDS = 900.0  # a longer load counts as stuck
 _MAX_RUNNING_LOAD_COUNT = 64  # so that a start with thousands of banks does not delay heartbeats
 _MAX_SMALL_CACHE_BYTES = 2**26  # Banks with smaller caches are cleaned in turn.
+_CHECKED_BANKS_PER_SECOND = 500  # for unused versions and damaged files
 _SWEPT_BANK_COUNT = 32  # checked in each update, although nothing is known to have changed
 
 
@@ -102,7 +103,7 @@ class ShardHost:
         self._stored_counts: dict[str, int] | None = None  # at the start, until the first plan
         self._declined_at: dict[str, float] = {}  # when a head last did not fit on the disk
         self.count_reserved_bytes: Callable[[float], int] = lambda now: 0  # for compactions
-        self._has_plan = False
+        self._has_plan, self._checked_at = False, -float("inf")
         self._data_directory, self._disk_measured_at = data_directory, -float("inf")
         self._disk_usage = DiskUsage(0, {})
         self._disk_slack_bytes = 0  # that loads may claim before any bank's limit can change
@@ -414,6 +415,11 @@ class ShardHost:
         self._changes.add_names(self._surplus_since)
         self._changes.add_names(self._sweep.take_names(self._catalog.heads))
         await self.follow_changes()
+        if (now := time.monotonic()) - self._checked_at < len(
+            self.replicas
+        ) // _CHECKED_BANKS_PER_SECOND:
+            return
+        self._checked_at = now
         for name, replica in self.replicas.items():
             if replica.has_other_versions or replica.files.damaged_digests:
                 replica.unload_unused_versions()

@@ -22,7 +22,7 @@ from refbank.system.memory import read_available_memory_bytes, read_total_memory
 
 _DEMAND_HALF_LIFE_SECONDS = 120.0
 _PLAN_INTERVAL_SECONDS = 1.0
-_MAX_PROMPT_BANK_COUNT, _BANKS_PER_SECOND = 64, 300
+_MAX_PROMPT_BANK_COUNT, _BANKS_PER_SECOND = 64, 200
 
 logger = logging.getLogger(__name__)
 

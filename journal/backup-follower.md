@@ -66,7 +66,8 @@ SQLite node and three alternating rounds of 20 retractions:
 | 1,000 | 0.40 to 0.57; 0.48 and 0.69 s | 52 s at first, then 16 and 18 s | Not reached within the run's 200 s |
 | 3,000 | The node answered no upload for 60 s, before any follower ran | | |
 
-A start compares every part type, one request at a time. Decisions are copied meanwhile.
+That start compared every part type, one request at a time. It now skips those without a new version or
+an unpublished decision; see [thousands of part types](many-part-types.md).
 
 ## Wrong guesses
 

@@ -59,6 +59,29 @@ and at 10 a second on a node they seldom overlap, so a shared one would mostly a
 A merge starts when the copy of a tail entry arrives, and an idle bank's lone upload waits for no second
 one. A first version still waits for a pause, or an import would be split after its first upload.
 
+## Results
+
+`benchmarks/control/part_types.py`, as the changes landed. All processes shared 4 cores of a busy
+machine, so the CPU times say more than the wall times. Each row is one run.
+
+| Code | Part types | Creation, first; last | Versions/s | Nodes' CPU for a version | Idle node |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 300 | 53; 382 ms | 2.2 | 819 ms | 0.236 cores |
+| Catalog and heartbeats as deltas | 60 | 58; 63 ms | 3.6 | 331 ms | 0.053 |
+| Loops on changes | 400 | 84; 85 ms | 5.7 | 190 ms | 0.049 |
+| Lower fixed cost | 300 | 37; 39 ms | 10.4 | 183 ms | 0.070 |
+| The same, at a load average of up to 260 | 3,000 | 41; 118 ms | 7.7 | 188 ms | 0.071 |
+
+A version's CPU time is the same at 300 and 3,000. **The targets of 150 s for 3,000 versions and 50 ms for a
+creation are not shown.** The one run of 3,000 on nodes of 4 cores each exceeded its time limit, and its
+output was lost. It ran beside the alternating runs of [the manual](../docs/benchmarks.md#many-part-types), of
+which the third of the new code was cut off too. A node's event loop needs about 39 ms for each version,
+so 3,000 take at least 117 s on this processor, whatever the cores. The next gain is the repair after each
+version, which every node of the group runs: 2 reads and 12 turns on a thread.
+
+A plan of 3,000 part types takes 0.2 s. On a thread, it made every other thread wait 6 to 8 ms for each turn
+with the interpreter lock. With a pause after every 16 part types, the median wait is 0.1 ms.
+
 ## What still grows with the count
 
 - etcd's verification reads every key each 30 s. It is a safety check, so its interval stays.
@@ -73,6 +96,8 @@ The limit is 5,000 part types, which leaves room above the 3,100 of the largest 
 ## Wrong guesses
 
 - I expected etcd or the merge workers to limit the burst. The nodes' event loops did.
+- I took checks of a microsecond for each archive to be free. At 3,000 part types, six of them were half of
+  an idle node's profile, so they now have a bounded rate or follow an event.
 - The first version sent the whole catalog after a deletion, as before. That is megabytes within a
   heartbeat's timeout of 2.5 s, which a plant's link may not carry.
 - A new credential read all earlier ones only to compare the case of its subject. One key for each

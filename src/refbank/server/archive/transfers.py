@@ -123,11 +123,11 @@ class BlobFetcher:
 
     async def _fetch_small_blobs(self, missing: list[str], source_id: str | None) -> list[str]:
         """Try one request to a node of this storage group. Return the blobs that remain."""
-        source, peers = self._catalog.members.get(source_id or ""), self._peers
+        if source_id is None or self.local_sources or not 1 < len(missing) <= MAX_SMALL_BLOB_COUNT:
+            return missing
+        source, peers = self._catalog.members.get(source_id), self._peers
         if (
-            not 1 < len(missing) <= MAX_SMALL_BLOB_COUNT
-            or self.local_sources
-            or self._catalog.feature_level < FEATURE_LEVEL_0_6
+            self._catalog.feature_level < FEATURE_LEVEL_0_6
             or source is None
             or source == peers.member
             or source.group is None

@@ -19,7 +19,7 @@ def compute_extractor_id(model: bytes | memoryview) -> str:
 
 def get_model_digest(extractor_id: str | None) -> str | None:
     """Return the digest of the model's blob, or None if `extractor_id` is only a label."""
-    return match[1] if (match := _ID_PATTERN.fullmatch(extractor_id or "")) else None
+    return match[1] if (match := _ID_PATTERN.fullmatch(str(extractor_id))) else None
 
 
 def read_model_file(path: Path) -> bytes:

@@ -236,7 +236,7 @@ def test_status(admin_cli, shared_cluster, published_bank):
     assert status["has_quorum"]
     assert {node["member"]["url"] for node in status["nodes"]} == set(shared_cluster.endpoints)
     text = admin_cli.read_text("status")
-    assert re.search(r"node-3 +up", text) and re.search(r"published +1 +\S+Z +300", text)
+    assert re.search(r"node-3 +up", text) and re.search(r"published +1 +1 +\S+Z +300", text)
 
 
 def test_credential_lifecycle(admin_cli, empty_part_type, create_rows):

@@ -165,11 +165,7 @@ function createPartTypeCard(item, history, status, now) {
   );
 }
 
-export function formatMerge({ step, row_count: rowCount, radius }) {
-  return `${step}, ${formatCount(rowCount)} rows` + (radius ? `, radius ${radius.toPrecision(4)}` : "");
-}
-
-function createPartTypeCards(status, histories, now) {
+export function createPartTypeCards(status, histories, now) {
   if (status.part_types.length === 0) return [createNote("None yet. Create one with refbank part-type create.")];
   return status.part_types.map((item) =>
     createPartTypeCard(item, histories.get(item.part_type.name), status, now),

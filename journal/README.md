@@ -95,6 +95,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Which version and threshold a verdict uses](station-calibration.md)
 - [What a station withholds](station-filter.md)
 - [A station's first sync of wide features](station-first-sync.md)
+- [A sync whose cost does not grow with its backlog](station-backlog.md)
+- [A station's time around the search](station-latency.md)
 - [Known defects](station-known-defects.md)
 - [What a restarted station may judge](station-opening.md)
 - [Outlying calibration parts](station-outliers.md)

@@ -15,7 +15,7 @@ unexport PYTHONDONTWRITEBYTECODE
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm benchmark lint
-.PHONY: test-free-threaded benchmark-rate
+.PHONY: test-free-threaded free-threaded-kernels benchmark-rate
 .PHONY: install etcd chromium fault-tools kernels bytecode previous-release clean
 
 demo: install
@@ -27,8 +27,9 @@ test:
 pytest: etcd chromium fault-tools kernels bytecode previous-release
 	$(PYTEST) --compiled $(PYTEST_ARGUMENTS)
 
-COMPILE_KERNELS = $(BIN)/python -P -c \
+COMPILE_ARGUMENTS := -P -c \
   'from refbank.deployment.processes import warm_kernel_cache; warm_kernel_cache()'
+COMPILE_KERNELS := $(BIN)/python $(COMPILE_ARGUMENTS)
 
 kernels: .venv/installed-test
 	$(COMPILE_KERNELS)
@@ -106,9 +107,11 @@ FREE_THREADED_TESTS ?= tests/server tests/test_interpreter.py tests/test_thread_
   tests/faults/test_short_campaign.py::TestNodeCrashes \
   tests/faults/test_short_campaign.py::TestLargerBanks
 
-test-free-threaded: BIN := $(FREE_THREADED_DIRECTORY)/bin
-test-free-threaded: $(FREE_THREADED_DIRECTORY)/installed etcd
-	$(COMPILE_KERNELS)
+free-threaded-kernels: $(FREE_THREADED_DIRECTORY)/installed
+	$(FREE_THREADED_DIRECTORY)/bin/python $(COMPILE_ARGUMENTS)
+
+test-free-threaded: private BIN := $(FREE_THREADED_DIRECTORY)/bin
+test-free-threaded: free-threaded-kernels etcd
 	$(PYTEST) -p no:cacheprovider $(FREE_THREADED_TESTS) $(PYTEST_ARGUMENTS)
 
 $(FREE_THREADED_DIRECTORY)/installed: pyproject.toml

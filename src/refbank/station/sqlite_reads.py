@@ -30,7 +30,8 @@ def read_database(
 
     def read_file(file_path: Path, query: str) -> T:
         uri = f"{file_path.absolute().as_uri()}?{query}"
-        with contextlib.closing(sqlite3.connect(uri, busy_timeout_seconds, uri=True)) as connection:
+        connection = sqlite3.connect(uri, timeout=busy_timeout_seconds, uri=True)
+        with contextlib.closing(connection):
             return read(connection)
 
     try:

@@ -108,7 +108,12 @@ class BlobStore:
         self.directory = directory
         self.packs, self._prefix = Packs(directory / "packs"), f"{directory}{os.sep}"
         self.keeps_corrupt_files = False  # for a backup that is restored, which may be read-only
-        self.corrupt_count = 0  # blobs that a read found corrupt and removed
+        self._corrupt_digests: list[str] = []  # Without a GIL, threads could lower a counter.
+
+    @property
+    def corrupt_count(self) -> int:
+        """The blobs that a read found corrupt and removed."""
+        return len(self._corrupt_digests)
 
     @property
     def loss_count(self) -> int:
@@ -163,7 +168,7 @@ class BlobStore:
                     path.with_suffix(_UNREADABLE_SUFFIX).touch(0o600)
                 else:
                     self.packs.mark_damaged(pack_name)
-            self.corrupt_count += 1
+            self._corrupt_digests.append(digest)
             raise CorruptBlobError(digest) from error
 
     def measure_blob(self, digest: str) -> int:
@@ -286,5 +291,5 @@ class BlobStore:
                 self.delete(digest)
             else:
                 self.packs.mark_damaged(file.pack_name)
-            self.corrupt_count += 1
+            self._corrupt_digests.append(digest)
             raise CorruptBlobError(digest)

@@ -81,6 +81,13 @@ benchmark: install benchmark-rate
 	$(SMALL_SCORING) --profile isotropic
 	$(SMALL_SCORING) --profile diffuse
 	$(BIN)/python -m benchmarks.scoring.fairness
+ifdef BANK_DIRECTORY
+	$(BIN)/python -m benchmarks.uploads.hourly_sync $(BANK_DIRECTORY)/bank.npy
+	$(BIN)/python -m benchmarks.uploads.hourly_sync $(BANK_DIRECTORY)/bank.npy \
+	  --dimension 1536 --image-count 4 --capacity 100000
+	$(BIN)/python -m benchmarks.replicas.station --features-directory $(BANK_DIRECTORY) \
+	  --phases steady modes updates sync service
+endif
 ifdef FEATURES_DIRECTORY
 	$(SMALL_SCORING) --capacity 648000 --row-count 900 \
 	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \

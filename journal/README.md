@@ -67,6 +67,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 ## Removals and review
 
 - [Channels](channels.md)
+- [Evaluation, and the gate's computation](promotion-gate.md)
+- [One kind of confirmed record](confirmed-records.md)
 - [The removal guard](removal-guard.md)
 - [Images at the station](images.md)
 - [A removal whose list of rows does not arrive](missing-lists-in-outages.md)

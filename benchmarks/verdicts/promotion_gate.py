@@ -5,6 +5,7 @@
 FEATURE_DIRECTORY is the output of benchmarks/verdicts/tile_features.py.
 `figures` checks `evaluate_version` against a float64 scan and scikit-learn, which it needs.
 `plants` runs seven stations, of which one approves defective parts, after healthy versions.
+Both promote past a healthy version that the gate blocks, which can stop a station.
 `cost` measures the delay of a promotion for a growing number of registered defects.
 """
 

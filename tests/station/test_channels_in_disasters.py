@@ -1,9 +1,13 @@
 """A line stays on its validated version through outages, restores and recoveries."""
 
+import contextlib
+
 import numpy as np
 import pytest
 
+from refbank.banks.backup import lock_backup
 from refbank.deployment.topology import NodeSpec
+from refbank.errors import ConflictError
 from refbank.protocol.messages import PartTypeSettings
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
@@ -112,6 +116,23 @@ def test_a_follower_has_a_policy_and_a_promotion_once_they_are_reported(clientle
     clusters.restore_backup("second")
     channel = line.client.get_channel(name)
     assert (channel.version, channel.reason) == (version, "validated")
+
+
+def test_a_promotion_is_not_backed_up_before_its_version(clientless_line, clusters):
+    line, name = clientless_line, clientless_line.part_type
+    line.client.set_promotion_policy(name, "manual")
+    with clusters.follow_backup("backup"), contextlib.ExitStack() as stack:
+
+        def suspend_passes():
+            with contextlib.suppress(ConflictError):
+                stack.enter_context(lock_backup(line.directory / "backup"))
+                return True
+
+        wait_until(suspend_passes)
+        version = line.publish_vectors(line.sample_patches(10))
+        assert line.client.promote_version(name, version, reason="validated").is_backed_up is False
+    clusters.restore_backup("backup")
+    assert line.client.get_channel(name).version == version
 
 
 @BOTH_PATHS

@@ -61,6 +61,7 @@ class DecisionCopier:
         ] = {}  # of recent removals and records, by part type ID
         self._tasks: dict[str, asyncio.Task[None]] = {}  # by subject
         self._subject_errors: dict[str, str] = {}
+        self._unconfirmed_states: dict[str, SubjectState] = {}  # stored already, by subject
         self._registration_id: str | None = None
         self._heartbeat_at, self._heartbeat_cluster = 0.0, ("", 0)
         self.view: ClusterView | None = None  # None while the cluster does not answer
@@ -113,11 +114,18 @@ class DecisionCopier:
         file = DecisionFile(
             cluster_id=position.cluster_id, state=state, removals=removals, records=records
         )
-        trigger_failpoint("follower-before-decisions")
-        await asyncio.to_thread(self._store_decisions, file)
-        trigger_failpoint("follower-after-decisions")
+        if removals or records or self._unconfirmed_states.get(subject) != state:
+            trigger_failpoint("follower-before-decisions")
+            await asyncio.to_thread(self._store_decisions, file)
+            trigger_failpoint("follower-after-decisions")
         self._stored_ids[key] = {item.removal_id for item in listed}
         self._stored_ids[key].update(item.record_id for item in listed_records)
+        channel = state.channel
+        if channel.promoted_by and channel.stable and channel.stable.version > version:
+            # A restore keeps the promotion only once a pass has copied its version.
+            self._unconfirmed_states[subject] = state
+            return
+        self._unconfirmed_states.pop(subject, None)
         await client.confirm_backup(
             BackupConfirmation(position=position, subject=subject, follower_id=self._follower_id)
         )

@@ -117,7 +117,8 @@ class Promoter:
         if state.block is not None:
             return (
                 f"{prefix}, on which {describe_defects(state.block)}. Retract those contributions. "
-                "If they are right, dismiss the defects, or run `refbank channel promote`."
+                "If they are right, dismiss the defects, or run `refbank channel promote` with "
+                "--override-gate."
             )
         if time.monotonic() - lag.since > scale_timer(_MAX_UNEXPLAINED_SECONDS):
             return f"{prefix}. The gate has no result: {lag.error or 'it is still running'}."

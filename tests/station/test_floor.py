@@ -26,7 +26,9 @@ def open_station(tmp_path):
         client.get_cluster_identity.return_value = ClusterIdentity(cluster_id="a", created_at_ms=1)
         client.fetch_cluster_identity = client.get_cluster_identity
         client.get_confirmation_time.return_value = None
-        client.get_part_type.return_value = SimpleNamespace(dimension=4, part_type_id="p")
+        client.get_part_type.return_value = SimpleNamespace(
+            dimension=4, part_type_id="p", extractor_id=None
+        )
         client.send_station_report.side_effect = UnavailableError("no node takes reports")
         if head_version is None:
             client.get_channel.side_effect = UnavailableError("no quorum")

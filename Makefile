@@ -76,6 +76,9 @@ endif
 benchmark: install benchmark-rate
 	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[benchmark]'
 	taskset -c 0 $(BIN)/python -m benchmarks.search.one_core $(FEATURES_DIRECTORY:%=--features-directory %)
+ifdef BANK_DIRECTORY
+	taskset -c 0 $(BIN)/python -m benchmarks.search.real_features $(BANK_DIRECTORY)
+endif
 	$(SCORING)
 	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
 	$(SMALL_SCORING) --profile isotropic

@@ -47,7 +47,7 @@ from refbank.search.cpu.query.workspace import (
     get_plane_slot,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
+from refbank.search.cpu.runtime.compiler import compile_function, compile_in_caller, compile_inline
 from refbank.search.cpu.runtime.head_products import (
     fill_padding,
     prefetch_line,
@@ -141,7 +141,7 @@ def _list_quarters(scan: StructPointer, block: Block, halves: int) -> int:
     return quarters
 
 
-@compile_inline
+@compile_in_caller
 def _refine_candidates(
     search: StructPointer, partition: StructPointer, segment: StructPointer
 ) -> None:
@@ -150,7 +150,7 @@ def _refine_candidates(
     scan.candidate_count = 0
 
 
-@compile_inline
+@compile_in_caller
 def _scan_quarters(
     search: StructPointer,
     partition: StructPointer,
@@ -192,7 +192,7 @@ def _scan_quarters(
         saved, previous_saved = previous_saved, saved
 
 
-@compile_inline
+@compile_in_caller
 def _scan_block(
     search: StructPointer,
     partition: StructPointer,

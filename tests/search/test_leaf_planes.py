@@ -29,6 +29,7 @@ from refbank.search.cpu.query import query
 from refbank.search.cpu.query.workspace import CHUNK_SLOTS, collect_counters
 from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
 from refbank.search.cpu.runtime.tiles import request_tiles
+from refbank.simulation.mixture import Mixture
 from refbank.vectors import MAX_MAGNITUDE
 
 
@@ -76,20 +77,19 @@ def count_work(index, patches, **options):
     return result, collect_counters()
 
 
-@pytest.fixture(scope="module")
-def enable_anchors_for_small_banks():
+def train_with_anchors(rows, thread_count=1):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(clustering, "MIN_PLANE_ROWS", 4000)
         patch.setattr(clustering, "MAX_PLANE_SURVIVAL", 2)
-        yield
+        return ExactIndex.build(rows, thread_count=thread_count)
 
 
 @pytest.fixture(scope="module")
-def bank(enable_anchors_for_small_banks, search_by_brute_force):
+def bank(search_by_brute_force):
     """Return (rows, their trained index, patches, the patches' results)."""
     rng = np.random.default_rng(0)
     rows, patches = sample_features(rng, 9001), sample_features(rng, 120)
-    index = ExactIndex.build(rows)
+    index = train_with_anchors(rows)
     assert "anchors" in index.get_arrays()
     return rows, index, patches, search_by_brute_force(rows, np.arange(len(rows)), patches)
 
@@ -183,6 +183,19 @@ def test_leaf_planes_and_integer_stages_prune(bank):
     assert work["third_scans"] < work["first_scans"] / 2
 
 
+def test_diffuse_rows_get_no_anchors():
+    """Their defective patches pass every stage, which the scan of whole leaves does faster."""
+    rows = Mixture("diffuse", 0).sample_patches(60_000, 0, 0)
+    with limit_blas_threads():
+        assert not clustering.Clusters(rows, np.inf, 1).suit_anchors
+
+
+def test_narrow_rows_get_a_basis_of_full_rank_and_anchors():
+    arrays = train_with_anchors(sample_features(np.random.default_rng(5), 5000, 100)).get_arrays()
+    assert "anchors" in arrays
+    assert len(arrays["nibbles"]) == 0
+
+
 def test_modes_and_excluded_rows(bank, search_by_brute_force):
     rows, index, patches, (distances, row_ids) = bank
     top_distances, _ = search_indexes([index], patches, top_count=5)
@@ -273,7 +286,7 @@ def test_stored_index_is_complete_without_its_anchors(bank):
 
 def test_stored_arrays_are_reproducible(bank):
     rows, index, _, _ = bank
-    arrays, threaded = index.get_arrays(), ExactIndex.build(rows, thread_count=3).get_arrays()
+    arrays, threaded = index.get_arrays(), train_with_anchors(rows, 3).get_arrays()
     assert all(threaded[name].tobytes() == array.tobytes() for name, array in arrays.items())
     model = {name: arrays[name].tobytes() for name in MODEL_NAMES}
     byte_counts = {name: arrays[name].nbytes for name in DERIVED_NAMES}

@@ -36,6 +36,12 @@ comparisons are from reasoning, except where a figure is given.
 - The restore's advice for lost patches, to add them again, did nothing: an equal part was a no-op. A
   repetition now stores the blob again.
 
+## Measurements
+
+One node on two busy cores, once: 16 threads offered 2,040 parts of 0.8 MB, and exactly the limit of 2,000
+was confirmed, in 87 s. That started two versions. Listing the whole log of 3,000 part types took 17 s,
+since the client asks for each one.
+
 ## Open
 
 - Deleting a part type keeps only the newest 1,000 entries of its ledger, since they move to the metadata

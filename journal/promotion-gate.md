@@ -61,7 +61,8 @@ of that row come from this promotion.
 
 ## Open
 
-- A node registers only 20 to 40 defects a second for one part type, so the first syncs of a very large
-  fleet can time out and be repeated. A request with all of a station's defects would be the next step.
+- Three nodes on two to six busy cores register only 20 to 40 defects a second for one part type, so the
+  first syncs of a very large fleet can time out and be repeated. A request with all of a station's
+  defects would be the next step.
 - The evaluation set's defective parts are scored on `stable` for each version, and its good parts too once
   any of those scores has fallen. Neither this nor the rest was measured on a bank of 2M rows.

@@ -17,7 +17,8 @@ IS_FREE_THREADED = bool(sysconfig.get_config_var("Py_GIL_DISABLED"))
 # Such an interpreter frees an object only on the thread that created it, once that thread runs. An
 # idle thread would keep the gigabytes of an unloaded index.
 _IDLE_TIMEOUT_SECONDS = 0.25 if IS_FREE_THREADED else None
-_SPIN_COUNT, _BACKOFF_SECONDS = 300, 50e-6  # The polls take about 40 microseconds.
+# The first polls take about 40 microseconds. The sleeps lengthen, since the holder may lack a core.
+_SPIN_COUNT, _BACKOFF_STEP_SECONDS, _MAX_BACKOFF_SECONDS = 300, 50e-6, 0.002
 
 
 def is_gil_enabled() -> bool:
@@ -46,7 +47,8 @@ class PollingLock:
         poll_count = 0
         while not self._lock.acquire(blocking=False):
             if (poll_count := poll_count + 1) > _SPIN_COUNT:
-                time.sleep(_BACKOFF_SECONDS)
+                seconds = (poll_count - _SPIN_COUNT) * _BACKOFF_STEP_SECONDS
+                time.sleep(min(seconds, _MAX_BACKOFF_SECONDS))
 
     def __exit__(self, *_: object) -> None:
         self._lock.release()

@@ -78,12 +78,14 @@ def run_trials(cluster, options, directory):
                 time.sleep(rng.uniform(0, 8))
                 approved, judged, started_at = create_part(), create_part(), time.monotonic()
                 writer.add_approved_patches(approved)
-                version = client.wait_until_published(writer.sync_contributions()[0])
+                receipt, times = writer.sync_contributions()[0], [started_at, time.monotonic()]
+                version = client.wait_until_published(receipt)
+                times.append(time.monotonic())
                 while (reader.get_state().replica_version or 0) < version:
                     time.sleep(0.02)
                 verdict = reader.inspect_part(judged)
                 assert (verdict.version >= version, verdict.scoring) == (True, "local"), verdict
-                durations.append(time.monotonic() - started_at)
+                durations.append(np.diff([*times, time.monotonic()]))
         return durations
 
     with open_station("reader", thread_count=4, scoring="local") as reader:
@@ -92,7 +94,7 @@ def run_trials(cluster, options, directory):
         with ThreadPoolExecutor(options.writer_count + 1) as pool:
             load = pool.submit(send_uploads, client, options, stream_indices, stopped)
             try:
-                durations = np.concatenate(
+                steps = np.concatenate(
                     list(pool.map(approve_parts, range(options.writer_count)))
                 )
             finally:
@@ -102,6 +104,8 @@ def run_trials(cluster, options, directory):
     print(f"{len(seconds)} versions, whose merges took a median of {np.median(seconds):.2f} s")
     if latencies := load.result():
         print(f"acknowledgements: median {np.median(latencies):.1f} s, max {max(latencies):.1f} s")
+    print("median s of the sync, the publication and the replica:", np.median(steps, 0).round(1))
+    durations = steps.sum(axis=1)
     print(
         f"approval to verdict, {len(durations)} trials: median {np.median(durations):.2f} s, "
         f"max {durations.max():.2f} s"

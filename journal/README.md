@@ -48,6 +48,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 ## Merging and storage
 
 - [A storm of uploads](upload-storms.md)
+- [Uploads share their work](group-commit.md)
+- [Freshness of a busy part type](busy-part-types.md)
 - [Uploads in acknowledged pieces](resumable-uploads.md)
 - [Late work starts again elsewhere](late-work.md)
 - [An aged history: indexes and packs](aged-history.md)

@@ -6,7 +6,7 @@ probe and fail over, with 27 connections a station.
 
 **Target, missed.** All 7,200 within 60 s on three nodes of 4 cores, with a live p99 within 1.5 times the
 quiet one. The collapse and the false outages are gone. But about 1,700 are acknowledged, and the p99 is 3.4
-to 3.9 times the quiet one. [The benchmarks](../docs/benchmarks.md#a-storm-of-uploads) have the last comparison.
+to 3.9 times the quiet one. [Shared work](group-commit.md) later got all of them acknowledged.
 
 ## Steps
 

@@ -94,9 +94,7 @@ def run_trials(cluster, options, directory):
         with ThreadPoolExecutor(options.writer_count + 1) as pool:
             load = pool.submit(send_uploads, client, options, stream_indices, stopped)
             try:
-                steps = np.concatenate(
-                    list(pool.map(approve_parts, range(options.writer_count)))
-                )
+                steps = np.concatenate(list(pool.map(approve_parts, range(options.writer_count))))
             finally:
                 stopped.set()
     logs = [cluster.get_log_path(index).read_text() for index in range(NODE_COUNT)]

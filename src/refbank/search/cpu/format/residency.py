@@ -44,7 +44,10 @@ def change_residency(
             changes["source"] = source
             if segment.source is None:
                 changes["vectors"] = np.empty((0, subindex.partition.dimension), np.float32)
-                changes["row_copies"] = LazyPointer(ROW_COPIES_POINTER)
+        if changes.get("vectors", segment.vectors) is not segment.vectors:
+            # Copies belong to one array of rows. A loaded one lacks the rows that are removed here,
+            # which may be live in another version.
+            changes["row_copies"] = LazyPointer(ROW_COPIES_POINTER)
         if residency == "quantized":
             changes |= _quantize_rows(subindex.partition, segment, thread_count, cancellation)
         is_same = all(getattr(segment, name) is value for name, value in changes.items())

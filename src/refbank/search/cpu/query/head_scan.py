@@ -67,7 +67,6 @@ BLOCK_LEAVES = BLOCK_HALVES // 2
 MAX_CANDIDATE_SHARE, MIN_DENSE_CANDIDATES = 1 / 4, 512
 MAX_SPARSE_VISITORS = 32  # Fewer may leave most halves of a block without a visitor.
 MIN_DENSE_HALVES = 12  # After a block with so many, the next one is probably read too.
-MIN_PREFETCH_VISITORS = 4  # Fewer rarely reach a quarter's third stage.
 _QUARTER_LISTS = BLOCK_HALVES + 1  # the index of the first in `list_starts` and `list_counts`
 
 
@@ -157,7 +156,6 @@ def _scan_quarters(
     segment: StructPointer,
     block: Block,
     quarters: int,
-    min_prefetch_count: int,
 ) -> None:
     """A quarter's later stages follow the next one's second stage, which uses other buffers."""
     workspace, cell, scan = search.workspace, partition.cells[0], search.workspace.head_scan
@@ -170,7 +168,7 @@ def _scan_quarters(
         if quarters:
             quarters &= quarters - 1
             rows, count = _get_rows(block, quarter), counts[quarter]
-            if not block.is_cached and count >= min_prefetch_count:
+            if not block.is_cached:
                 prefetch_line(rows)
                 for line in range(1 + get_stage_axes(cell, 2)[1] // 4):
                     prefetch_line(rows + (SECOND_CODES + LEAF_ROWS * HEAD_AXES + line * LINE_BYTES))
@@ -237,8 +235,7 @@ def _scan_block(
         counters.first_scans += count
         counters.code_bytes += block.leaf_bytes // 2
     quarters = _list_quarters(scan, block, halves)
-    min_prefetch_count = 1 if uses_tiles else MIN_PREFETCH_VISITORS
-    _scan_quarters(search, partition, segment, block, quarters, min_prefetch_count)
+    _scan_quarters(search, partition, segment, block, quarters)
 
 
 @compile_inline

@@ -20,7 +20,7 @@ SEGMENT_SIZE_RATIO = 4  # an added segment absorbs its successors until it is th
 # segment of this size stays as it is, unless there are many.
 MIN_KEPT_ROW_COUNT, MAX_KEPT_SEGMENT_COUNT = 2**14, 8
 MIN_SAVED_SEARCHES_PER_ROW = 4
-MIN_LIVE_FRACTION = 0.55  # Below a half, `ExactIndex.update` would train an index in full.
+MIN_LIVE_FRACTION = 0.25  # A search still scans the removed rows of an index.
 
 
 @dataclass

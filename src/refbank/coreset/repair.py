@@ -42,7 +42,7 @@ from refbank.search import ExactIndex
 from refbank.vectors import Distances, VectorIds, Vectors
 
 _GROWTH_FACTOR = 3  # candidates of one round for each row that the bank has
-_CANDIDATES_PER_EVICTION = 2
+_CANDIDATES_PER_EVICTION, _MAX_CANDIDATE_SHARE = 2, 0.9
 _MIN_CANDIDATE_LIMIT = 1 << 18  # The limit of a round is otherwise the capacity.
 _EVICTION_STEP_DIVISOR = 8
 _NO_IDS = np.empty(0, np.int64)
@@ -258,6 +258,8 @@ class _Repair:
         # If the vectors beyond some distance fit the free rows, then the final separation is at
         # most that distance, and no pair that is farther apart is evicted again.
         count = max(free_count, selection.MAX_ORDERED_COUNT) * self._candidate_factor
+        # With all vectors as candidates, that distance would be 0.
+        count = min(count, max(free_count, _MAX_CANDIDATE_SHARE * len(positions)))
         # Far from a small bank, most of them would be near each other, so it takes a sample.
         sample_count = self._limit_candidates(_GROWTH_FACTOR * bank.members.count)
         candidates = Candidates(Assignments.concatenate([]), threshold)

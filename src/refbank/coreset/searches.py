@@ -13,7 +13,9 @@ from weakref import WeakKeyDictionary
 import numpy as np
 
 from refbank.coreset.sources import VectorSource
+from refbank.coreset.state import find_positions
 from refbank.search import Cancellation, ExactIndex, search_indexes
+from refbank.search.cpu.indexing.clustering import MIN_PLANE_QUERIES
 from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.vectors import Distances, VectorIds, Vectors
 
@@ -21,6 +23,9 @@ from refbank.vectors import Distances, VectorIds, Vectors
 # a larger batch shares more reads of the index. The allocator maps a much larger one anew.
 MAX_BATCH_BYTES = 2**24
 _MIN_BATCH_ROW_COUNT = 1024
+# The cost of `update` follows the removed rows, but from a half on it trains the index again.
+_MAX_UPDATED_SHARE = 0.25
+_TYPICAL_DIMENSION = 256
 _BATCHES_PER_THREAD = 3  # The batches' durations differ.
 
 
@@ -34,11 +39,14 @@ class IndexedRows:
 
     def build_index(self, source: VectorSource, thread_count: int, keeps_rows: bool) -> ExactIndex:
         """Unless it `keeps_rows`, the index reads those that a search needs from `source`."""
+        vectors = source.read_vectors(self.vector_ids)
+        # The training that many queries pay for grows faster with the dimension than a query.
+        scaled_count = self.query_count * _TYPICAL_DIMENSION / vectors.shape[1]
         index = ExactIndex.build(
-            source.read_vectors(self.vector_ids),
+            vectors,
             row_ids=self.vector_ids,
             thread_count=thread_count,
-            expected_query_count=self.query_count,
+            expected_query_count=min(self.query_count, max(scaled_count, MIN_PLANE_QUERIES)),
         )
         if keeps_rows:
             return index
@@ -105,7 +113,10 @@ class LocalSearcher:
         index, count = cached.remaining, len(cached.removed_ids)
         if not np.array_equal(removed_ids[:count], cached.removed_ids):
             index, count = cached.complete, 0
-        if count < len(removed_ids):
+        if count < len(removed_ids) > _MAX_UPDATED_SHARE * cached.complete.row_count:
+            excluded_ids = np.sort(removed_ids)
+            index = index.exclude_rows(lambda ids: find_positions(excluded_ids, ids) >= 0)
+        elif count < len(removed_ids):
             no_vectors = np.empty((0, index.dimension), np.float32)
             index = index.update(
                 no_vectors, [], removed_ids[count:], thread_count=self._thread_count

@@ -22,6 +22,7 @@ from refbank.coreset.state import Assignments, Indices, find_positions
 from refbank.search.cpu.runtime.compiler import compile_cached
 
 MAX_ORDERED_COUNT = 4096  # candidates; the exact order of these takes about 0.1 s on one thread
+_MIN_ACTIVE_SHARE = 1 / 16  # Fewer candidates get an index of their own.
 _QUERIES_PER_ROW = 3  # The first index later serves the bank's searches.
 
 
@@ -45,10 +46,13 @@ def select_separated(
     and exceed `threshold`. The result depends neither on `searcher` nor on `thread_count`."""
     ids, (_, nearest_ids, distances) = candidates.vector_ids, Assignments.concatenate([candidates])
     is_selected, active, first_rows = np.zeros(len(ids), np.bool_), np.arange(len(ids)), None
+    rows = None
     while len(active) > MAX_ORDERED_COUNT:
-        rows = IndexedRows(ids[active], len(active) * (1 if first_rows else _QUERIES_PER_ROW))
+        if rows is None or len(active) < _MIN_ACTIVE_SHARE * len(rows.vector_ids):
+            rows = IndexedRows(ids[active], len(active) * (1 if first_rows else _QUERIES_PER_ROW))
         first_rows, bounds = first_rows or rows, candidates.distances[active]
-        search = Search((RowSet(rows, ids[:0]),), rows.vector_ids, bounds, excludes_self=True)
+        inactive_ids = np.delete(rows.vector_ids, find_positions(rows.vector_ids, ids[active]))
+        search = Search((RowSet(rows, inactive_ids),), ids[active], bounds, excludes_self=True)
         [found] = searcher.run_searches([search], source)
         is_nearer = found.distances < bounds
         distances[active] = np.where(is_nearer, found.distances, bounds)

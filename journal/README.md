@@ -60,6 +60,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Acknowledging and committing](commit-protocol.md)
 - [Disk space for compaction, and cgroup limits](compaction-space.md)
 - [Exact farthest-first selection through the search index](coreset-greedy.md)
+- [One merge on many cores and nodes](divided-merges.md)
 - [The root of the merge: swap, and evict the row that covers less](coreset-root.md)
 - [The coverage state on disk](coreset-state.md)
 - [Bounding a merge on any data](merge-cost.md)

@@ -43,6 +43,8 @@ With five nodes both came to the same estimate, so I chose the one in which any 
 | Batches by self-search in place of the exact order, and only the farthest bounds are rescored | 1M real rows into 700,000 | 192 | 125 |
 | | 720,000 `overlapping` into 500,000 | 130 | 82 |
 | | 500,000 more real rows into 700,000 | 125 | 125 |
+| A batch's survivors are searched in its first index, with the others masked | The repair of 60,000 x 1,536 more into 98,000 | 25.7 | 19.1 |
+| Wide rows need more queries before a temporary index looks for components | The repair of 140,000 x 1,536 into 98,000 | 32.7 | 22.4 |
 | Bases are built side by side, and each thread reads and sorts its own queries | Not timed by itself | | |
 | Subtasks on the group | See the results | | |
 
@@ -70,7 +72,9 @@ acknowledgement to a scoreable version; each shape gave the same radius.
 | 140,000 x 1,536 into 98,000 | 146 | 89 | 31.9 (2.8 times) | |
 | 60,000 more | 94 | 100 | | |
 
-The targets were 5 and 3 times. Against 0.5.0's one core, the gains are 7.2 and 3.7 times.
+The targets were 5 and 3 times. Against 0.5.0's one core, the gains are 7.2 and 3.7 times. These runs
+preceded the masked searches, and the search's new cells. With both, the later version at 1,536
+dimensions took 51 core-s on one thread, as on 0.5.0 beside it.
 
 **2,400 x 4,000 rows on five nodes of 4 cores missed its 300 s by far.** After about 370 s, one version
 with 3.2M of the 9.6M `overlapping` rows was published. All nodes shared one disk, which took about

@@ -148,16 +148,17 @@ def _test_plane(
     )
     supports = _combine_supports(codes, test)
     limits = _load_field(test, ERROR_VECTOR) * record.slope + record.limit
-    later_products, factors = convert_to_float(second), _load_field(test, SCALE_VECTOR) * slot.scale
-    bounds = convert_to_float(first) * factors + (limits * REACH_FACTOR + supports)
-    masks[index] = compare_at_most(slot.term, later_products * factors + bounds)
+    # The codes' offset cancels in integers. No margin would cover its rounding in float32.
+    products = convert_to_float(add_integers(first, second))
+    bounds = products * (_load_field(test, SCALE_VECTOR) * slot.scale)
+    masks[index] = compare_at_most(slot.term, bounds + (limits * REACH_FACTOR + supports))
 
     excesses = (_load_field(test, TERM_VECTOR) - limits) * _load_field(test, INVERSE_SCALE_VECTOR)
     thresholds = excesses * slot.inverse_unit + slot.threshold_offset
     target = test.thresholds + ENTRY_SCALE * entry
     store_integers(target + SECOND_THRESHOLDS, truncate_thresholds(thresholds))
     if test.has_first_stage:
-        store_integers(target, truncate_thresholds(thresholds - later_products))
+        store_integers(target, truncate_thresholds(thresholds - convert_to_float(second)))
     return 0
 
 

@@ -165,6 +165,39 @@ def test_patches_of_a_retracted_cover_are_never_deferred(line, scored_counts):
     assert line.compute_distances(rows).max() <= line.get_head().coverage_radius
 
 
+def test_a_deferred_recheck_is_due_once_its_evicted_cover_is_retracted(line, scored_counts):
+    line.create_part_type(capacity=20)
+    line.publish_vectors(create_points(line, *[(10 * index, 0) for index in range(30)]))
+    rows = create_points(line, *[(0, 1000 * index) for index in range(1, 7)])
+    receipt = line.client.submit_contribution(
+        line.part_type, rows, station_id="x", sequence=1, skip_review=True
+    )
+    line.client.wait_until_published(receipt)
+    with line.open_station() as station:
+        for row in rows:
+            station.add_approved_patches(row[None])
+        line.settle_stations(station)
+        evicting = line.client.submit_contribution(
+            line.part_type,
+            create_points(line, *[(-(10**5) * index, 0) for index in range(1, 21)]),
+            station_id="x",
+            sequence=2,
+            skip_review=True,
+        )
+        line.client.wait_until_published(evicting)
+        station.add_approved_patches(create_points(line, (10**7, 0)))
+        scored_counts.clear()
+        line.sync_station(station)
+        assert sum(scored_counts) == 2  # Five rechecks are deferred.
+        version = line.get_head().version
+        line.retract_contribution(receipt)
+        wait_until(lambda: station._components.removals.get_removed_ids(version))
+        station.add_approved_patches(create_points(line, (0, -(10**7))))
+        scored_counts.clear()
+        station.sync_contributions()
+        assert sum(scored_counts) >= 6
+
+
 def test_no_radius_is_reused_that_rests_on_an_unacknowledged_upload(
     line, scored_counts, monkeypatch
 ):

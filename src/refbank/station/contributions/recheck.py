@@ -59,7 +59,8 @@ def invalidate_covers(
             if is_lost or is_removed.any() or (head and head.filter_threshold == 0):
                 reference_set.uncover_patches(segment, np.flatnonzero(is_stale))
             else:  # A full bank evicts rows all the time, and most of their patches stay covered.
-                coverage["distance"][is_stale], coverage["vector_id"][is_stale] = np.inf, -1
+                # `vector_id` stays, so that a later removal of that row ends the deferral.
+                coverage["distance"][is_stale] = np.inf
                 reference_set.write_coverage(segment)
         properties.checked_version = head.version if head else 0
         properties.cluster = cluster

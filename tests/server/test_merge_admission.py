@@ -15,7 +15,7 @@ from refbank.server.admission import backlog_limits, merge_costs
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
 from refbank.server.admission.pending_work import PendingWork
-from refbank.server.cluster.catalog import FEATURE_LEVEL
+from refbank.server.cluster.catalog import FEATURE_LEVEL, FEATURE_LEVEL_0_6
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.storage.metadata import Record, TransactionResult
@@ -121,7 +121,10 @@ def admit_upload():
     backlog = Backlog(
         SimpleNamespace(
             catalog=SimpleNamespace(
-                heads={"p": head}, part_types={}, add_removal_listener=lambda _: None
+                feature_level=FEATURE_LEVEL,
+                heads={"p": head},
+                part_types={},
+                add_removal_listener=lambda _: None,
             )
         ),
         2,
@@ -161,7 +164,9 @@ async def test_the_backlog_of_all_part_types_can_be_published_in_time():
         version=1, digest="d", row_count=2_000_000, merge_slowdown=1.0, vector_count=0
     )
     heads = {f"p{index}": head for index in range(30)}
-    catalog = SimpleNamespace(heads=heads, part_types={}, add_removal_listener=lambda _: None)
+    catalog = SimpleNamespace(
+        feature_level=FEATURE_LEVEL, heads=heads, part_types={}, add_removal_listener=lambda _: None
+    )
     backlog, archive = Backlog(SimpleNamespace(catalog=catalog), 2), AsyncMock(part_type=PART_TYPE)
     vectors = np.broadcast_to(np.float32(0), (80_000, 256))  # about 250 s each
     archive.fetcher.run_with_blobs.return_value = [UNPRUNABLE]
@@ -267,6 +272,15 @@ async def test_the_fixed_cost_of_many_small_versions_fits_the_deadline():
     group.catalog.heads.clear()
     count = await group.count_admitted(group.names, 1, 256)
     assert 1500 < count < 780 / 0.4
+
+
+async def test_the_fixed_cost_of_a_version_is_that_of_release_0_5_until_the_upgrade_is_complete():
+    """With 1,000 part types, each of three such nodes has published a small version in 4 s."""
+    group = Group(CLUSTERED, 3, part_type_count=1000)
+    group.catalog.heads.clear()
+    group.catalog.feature_level = FEATURE_LEVEL_0_6 - 1
+    count = await group.count_admitted(group.names[:450], 1, 256)
+    assert 700 < 4 * count / 2 < 780
 
 
 @pytest.mark.parametrize(

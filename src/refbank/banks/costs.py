@@ -30,6 +30,7 @@ _READ_SECONDS_PER_VALUE = 0.02e-6
 PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_entering_share`
 # Whatever its new rows, a version takes transactions, replication and the loading of its bank.
 _MIN_VERSION_SECONDS, _MAX_VERSION_SECONDS, _VERSION_SECONDS_PER_ROW = 0.4, 1.0, 1e-5
+_MIXED_VERSION_SECONDS_PER_PART_TYPE = 0.003
 
 
 def estimate_unpruned_pair_seconds(dimension: int) -> float:
@@ -44,6 +45,11 @@ def estimate_version_seconds(bank_row_count: int) -> float:
     """Return the time for which a version occupies its node, apart from its new rows."""
     seconds = _MIN_VERSION_SECONDS + _VERSION_SECONDS_PER_ROW * bank_row_count
     return min(seconds, _MAX_VERSION_SECONDS)
+
+
+def estimate_mixed_version_seconds(part_type_count: int) -> float:
+    """Likewise beside a node of release 0.5.0, where each version rewrites the whole catalog."""
+    return _MAX_VERSION_SECONDS + _MIXED_VERSION_SECONDS_PER_PART_TYPE * part_type_count
 
 
 def estimate_merge_seconds(

@@ -9,7 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
-from refbank.banks.costs import estimate_version_seconds
+from refbank.banks.costs import estimate_mixed_version_seconds, estimate_version_seconds
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.protocol.messages import PartType
 from refbank.quorum import compute_majority
@@ -97,6 +97,7 @@ class Backlog:
         removal_seconds = 0.0
         if work and (work.tail.retractions or work.tail.withdrawals):  # Most take a few seconds.
             removal_seconds = min(time.monotonic() - work.first_seen_at, REMOVAL_SECONDS)
+        is_upgraded = self._catalog.feature_level >= FEATURE_LEVEL_0_6
         return MergeContext(
             part_type,
             head.row_count if head else 0,
@@ -106,9 +107,10 @@ class Backlog:
             removal_seconds,
             bool(work and work.has_interrupted_removals),
             vector_count=head.vector_count if head else 0,
-            is_divided=self._count_machines(part_type) > 1
-            and self._catalog.feature_level >= FEATURE_LEVEL_0_6,
-            version_seconds=estimate_version_seconds(head.row_count if head else 0),
+            is_divided=is_upgraded and self._count_machines(part_type) > 1,
+            version_seconds=estimate_version_seconds(head.row_count if head else 0)
+            if is_upgraded
+            else estimate_mixed_version_seconds(len(self._catalog.part_types)),
         )
 
     def _estimate_backlogs(self) -> dict[str, tuple[float, float]]:

@@ -5,7 +5,9 @@ import shlex
 import subprocess
 import sys
 
+import numpy as np
 import pytest
+from stand_in_extractor import create_model, create_pixels, encode_image
 
 from refbank import errors
 from refbank.protocol.ledger import compute_contribution_id
@@ -58,6 +60,31 @@ def test_the_status_gives_the_commands_after_which_stations_resend(
     assert read_commands(line) == []
     clusters.sync_station()
     assert line.compute_distances(patches).max() == 0
+
+
+def test_the_command_for_a_lost_part_type_stores_its_extractor_again(
+    clientless_line,
+    clusters,  # noqa: F811
+):
+    line, model = clientless_line, create_model(64)
+    clusters.run_command("backup", "backup")
+    line.part_type += "-later"
+    (model_path := line.directory / "model.onnx").write_bytes(model)
+    run_command(clusters, f"refbank part-type create {line.part_type}", "--extractor", model_path)
+    with clusters.open_station() as station:
+        station.add_approved_patches(encode_image(create_pixels(np.random.default_rng(0))))
+        line.sync_station(station)
+        line.wait_until(lambda: list(line.directory.glob("s1/signed-heads")))
+    clusters.restore_backup("backup")
+    with pytest.raises(errors.NotFoundError):
+        clusters.sync_station()
+    (creation,) = read_commands(line)
+    model_path.write_bytes(create_model(64, seed=1))
+    with pytest.raises(subprocess.CalledProcessError):
+        run_command(clusters, creation.replace("MODEL.onnx", str(model_path)))
+    run_command(clusters, creation.replace("MODEL.onnx", str(line.directory / "s1/extractor.onnx")))
+    assert line.client.download_extractor(line.part_type) == model
+    assert clusters.sync_station()
 
 
 def test_a_token_follows_the_replacement_of_an_empty_part_type(line, cluster):

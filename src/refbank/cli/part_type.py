@@ -101,10 +101,11 @@ def create_part_type(
         from refbank.images.extractor import Extractor  # Other commands need no Pillow.
 
         model = Extractor.from_file(extractor)
-        if dimension not in (None, model.dimension) or extractor_id is not None:
+        is_expected = extractor_id in (None, model.extractor_id)
+        if dimension not in (None, model.dimension) or not is_expected:
             raise InvalidInputError(
-                f"--extractor sets dimension={model.dimension} and the extractor's ID; omit "
-                "--dimension and --extractor-id"
+                f"the model {extractor} has dimension={model.dimension} and extractor_id="
+                f"{model.extractor_id!r}; --dimension and --extractor-id must match or be omitted"
             )
         dimension, extractor_id = model.dimension, model.extractor_id
     with open_client(config) as client:

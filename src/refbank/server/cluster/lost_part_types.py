@@ -10,6 +10,7 @@ import shlex
 import time
 from collections.abc import Iterator
 
+from refbank.protocol.extractors import get_model_digest
 from refbank.protocol.messages import PartType, Problem
 from refbank.protocol.part_type_ids import get_part_type_name, is_absent_id
 from refbank.server.cluster.catalog import Catalog
@@ -26,6 +27,8 @@ def format_creation_command(part_type_id: str, parameters: PartType | None) -> s
     for field in ("dimension", "capacity", "epsilon", "shard_count", "extractor_id"):
         if (value := getattr(parameters, field)) is not None:
             words += [f"--{field.replace('_', '-')}", str(value)]
+    if get_model_digest(parameters.extractor_id):  # The model is lost with the part type.
+        words += ["--extractor", "MODEL.onnx"]
     return shlex.join(words)
 
 

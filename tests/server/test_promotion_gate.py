@@ -227,6 +227,38 @@ async def test_stable_is_judged_without_its_removed_rows(plant):
         await plant.list_blocking_ids(stable, candidate)
 
 
+@pytest.mark.parametrize("is_removal_published", [False, True])
+async def test_a_replica_that_lacks_a_removal_exposes_no_defective_part(
+    plant, is_removal_published
+):
+    crack = create_points(1, 40)
+    await plant.submit_rows(create_points(0))
+    mistake = await plant.submit_rows(crack[1:])
+    stable = await plant.node.publish_version()
+    await plant.add_part("good", "good", create_points(2, axis=5))
+    await plant.add_part("crack", "defective", crack)
+    candidate = await plant.publish_rows(crack[1:] + 0.1)
+    await plant.node.retract_contribution(mistake)
+    if is_removal_published:
+        candidate = await plant.node.publish_version()
+    assert await plant.list_blocking_ids(stable, candidate) == ["crack"]
+    plant.knows_removals = False
+    with pytest.raises(UnavailableError, match="lacks the newest removals"):
+        await plant.list_blocking_ids(stable, candidate)
+
+
+async def test_a_removal_near_a_good_part_ends_no_protection(plant):
+    crack, variant = create_points(20), create_points(40, axis=5)
+    await plant.submit_rows(create_points(0))
+    healthy = await plant.submit_rows(variant)
+    stable = await plant.node.publish_version()
+    await plant.add_part("good", "good", variant + 0.5)
+    await plant.add_part("crack", "defective", crack)
+    await plant.node.retract_contribution(healthy)
+    assert await plant.list_blocking_ids(stable, await plant.publish_rows(variant + 0.1)) == []
+    assert await plant.list_blocking_ids(stable, await plant.publish_rows(crack)) == ["crack"]
+
+
 async def test_the_version_without_the_retracted_cover_passes(plant):
     stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
     await plant.register_defect("crack", crack)

@@ -1,6 +1,8 @@
 """A line stays on its validated version through outages, restores and recoveries."""
 
 import contextlib
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -15,6 +17,7 @@ from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
 
 from .test_channels import open_calibrated_station, start_manual_line, wait_for_verdict
+from .test_defect_registration import create_defect, wait_for_gate
 from .test_restores import clusters as clusters
 from .test_restores import import_vectors, recover_snapshot, take_snapshot
 
@@ -133,6 +136,43 @@ def test_a_promotion_is_not_backed_up_before_its_version(clientless_line, cluste
         assert line.client.promote_version(name, version, reason="validated").is_backed_up is False
     clusters.restore_backup("backup")
     assert line.client.get_channel(name).version == version
+
+
+def test_a_restore_takes_the_policy_from_an_old_data_directory(clientless_line, clusters):
+    line, name = clientless_line, clientless_line.part_type
+    clusters.run_command("backup", "backup")
+    stable = line.client.set_promotion_policy(name, "manual").version
+    clusters.restore_backup("backup", has_old_disk=True)
+    channel = line.client.get_channel(name)
+    assert (channel.policy, channel.version) == ("manual", stable)
+
+
+def test_repeated_decisions_pass_the_gate_and_keep_a_later_policy(clientless_line, tmp_path):
+    def run_command(command_name, *options):
+        arguments = [tmp_path / "backup", *options, "--config", cluster.client_config_path]
+        subprocess.run([sys.executable, "-m", "refbank", command_name, *arguments], check=True)
+
+    line, name = clientless_line, clientless_line.part_type
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        stable, defect = start_manual_line(line), create_defect(line)
+        covering = line.publish_vectors(defect)
+        take_snapshot(cluster, tmp_path / "snapshot")
+        line.client = cluster.create_client()
+        for label, part in ("good", line.sample_patches(20)), ("defective", defect):
+            line.client.add_evaluation_part(name, part, part_id=label, label=label)
+        for policy in "auto", "manual", "auto":
+            line.client.set_promotion_policy(name, policy)
+        run_command("backup")
+        recover_snapshot(cluster, tmp_path / "snapshot")
+        line.client = cluster.create_client()
+
+        run_command("restore", "--decisions-only")
+        channel = wait_for_gate(line, covering)
+        assert (channel.policy, channel.version) == ("auto", stable)
+        line.client.set_promotion_policy(name, "manual")
+        run_command("restore", "--decisions-only")
+        assert line.client.get_channel(name).policy == "manual"
 
 
 @BOTH_PATHS

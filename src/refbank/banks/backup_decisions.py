@@ -99,7 +99,7 @@ def _read_decision_file(path: Path) -> DecisionFile:
     )
 
 
-def _select_channel(entry: BackupEntry, states: Iterable[ChannelState]) -> ChannelState:
+def select_channel(entry: BackupEntry, states: Iterable[ChannelState]) -> ChannelState:
     """Return the newest state. A promotion of a version that the backup lacks is lost with it."""
 
     def get_order(state: ChannelState) -> tuple[float, ...]:
@@ -145,7 +145,7 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
             e,
             removals=tuple(unite_removals(removals[k])),
             records=tuple(unite_records(records[k])),
-            channel=_select_channel(e, channels.get(k, ())),
+            channel=select_channel(e, channels.get(k, ())),
         )
         for k, e in entries.items()
     }

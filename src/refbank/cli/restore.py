@@ -198,13 +198,23 @@ def _add_removals(client: Client, entries: Sequence[BackupEntry]) -> None:
             client.wait_until_retracted(name, contribution_ids, _PUBLICATION_TIMEOUT_SECONDS)
 
 
-def _repeat_channel_decisions(client: Client, entry: BackupEntry) -> None:
+def _repeat_policy(client: Client, directory: Path, entry: BackupEntry) -> None:
+    """A change that the backup lacks is a later one. Revisions of two histories do not compare."""
+    name, stored = entry.part_type.name, entry.channel
+    if stored.policy_revision:
+        stored_ids = {record.record_id for record in read_all_records(directory, entry)}
+        changes = client.list_audit_entries(name, action="promotion_policy")
+        if stored_ids.issuperset(change.entry_id for change in changes):
+            client.set_promotion_policy(name, stored.policy, reason=_REPEAT_REASON)
+
+
+def _repeat_promotion(client: Client, entry: BackupEntry) -> None:
     """A promotion of a version that the cluster has lost cannot be repeated."""
     name, stored = entry.part_type.name, entry.channel
-    current = client.get_channel(name, raises_floor=False)
-    if stored.policy_revision > current.policy_revision:
-        current = client.set_promotion_policy(name, stored.policy, reason=_REPEAT_REASON)
-    if stored.stable is not None and stored.stable.version > current.version:
+    if (
+        stored.stable
+        and stored.stable.version > client.get_channel(name, raises_floor=False).version
+    ):
         manifest = find_manifest(client, name, stored.stable.version)
         if manifest is not None and manifest.digest == stored.stable.digest:
             with contextlib.suppress(ConflictError):  # It has moved beyond that version.
@@ -238,11 +248,15 @@ def _restore_decisions(client: Client, directory: Path, config: Path, index: Bac
                 command = f"refbank part-type create {entry.part_type.name} --part-type-id {key}"
                 remaining_steps.append(f"run `{command}` with its parameters, and repeat this")
     for entry in entries:
-        if entry.channel.policy_revision or entry.channel.stable:
-            _repeat_channel_decisions(client, entry)
+        if entry.channel.policy == "manual":
+            _repeat_policy(client, directory, entry)
     _add_removals(client, entries)
     run_coroutine(_restore_cluster_records(read_config_file(config, ClientConfig), index))
     run_coroutine(_repeat_records(read_config_file(config, ClientConfig), directory, entries))
+    for entry in entries:  # `stable` may move only once the gate has the defects and removals.
+        _repeat_promotion(client, entry)
+        if entry.channel.policy == "auto":
+            _repeat_policy(client, directory, entry)
     if remaining_steps:
         raise ConflictError(f"the other decisions are restored; {'; '.join(remaining_steps)}")
 

@@ -11,6 +11,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from refbank.banks.backup import BackupEntry, BackupIndex
+from refbank.banks.backup_decisions import select_channel
 from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.identity import classify_cluster
@@ -77,7 +78,8 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
     if update := catalog.create_update((0, 0)):
         removals += decode_side_tables(update.records, name)
     kept = _exclude_parts(unite_removals(removals), entry)
-    return replace(entry, removals=kept, records=tuple(unite_records(records)))
+    channel = select_channel(entry, filter(None, [catalog.channels.get(name)]))
+    return replace(entry, removals=kept, records=tuple(unite_records(records)), channel=channel)
 
 
 def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:

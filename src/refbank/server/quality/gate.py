@@ -89,8 +89,16 @@ def _create_block(
 class _Comparison:
     """One candidate against `stable`."""
 
-    def __init__(self, archive: Archive, scorer: VersionScorer, added_ids: VectorIds) -> None:
-        self._archive, self._scorer, self._added_ids = archive, scorer, added_ids
+    def __init__(
+        self, archive: Archive, scoring: ScoringService, stable: Manifest, added_ids: VectorIds
+    ) -> None:
+        self._archive, self._stable_version, self._added_ids = archive, stable.version, added_ids
+        self._published_scorer = VersionScorer(
+            scoring, archive, stable, retry_seconds=_RETRY_SECONDS
+        )
+        self._scorer = VersionScorer(
+            scoring, archive, stable, retry_seconds=_RETRY_SECONDS, without_removed_rows=True
+        )
 
     async def _search_added(self, patches: Sequence[Vectors], bounds: list[float]) -> Distances:
         """Return the distances of single patches to the candidate, given those to `stable`."""
@@ -105,9 +113,9 @@ class _Comparison:
         columns = (np.split(column, starts) for column in (stable, stable_ids, candidate))
         return [_Distances(*values) for values in zip(parts, *columns, strict=True)]
 
-    async def _check_not_removed(self, parts: Sequence[_Distances]) -> None:
+    async def _check_not_removed(self, nearest_ids: Sequence[VectorIds]) -> None:
         """Raise if the scoring node has not yet learned of the removal of a nearest row."""
-        ids = np.unique(np.concatenate([part.stable_ids for part in parts]))
+        ids = np.unique(np.concatenate(nearest_ids))
         ids, tail = ids[ids >= 0], await read_tail(self._archive)
         live_ids = await self._archive.fetcher.read_locally(
             lambda: LedgerView(self._archive, tail).select_live_ids(ids)
@@ -158,7 +166,7 @@ class _Comparison:
         for start in range(0, len(suspects), _BATCH_DEFECT_COUNT):
             batch = suspects[start : start + _BATCH_DEFECT_COUNT]
             parts = await self._compute_distances([blob for _, blob in batch])
-            await self._check_not_removed(parts)
+            await self._check_not_removed([part.stable_ids for part in parts])
             for (defect, _), part in zip(batch, parts, strict=True):
                 # The cap cannot protect a defect that is already within it.
                 score, cap = part.stable.max(), defect.threshold_cap
@@ -171,10 +179,42 @@ class _Comparison:
 
     # The evaluation set
 
-    async def _score_parts(self, blobs: Sequence[str]) -> dict[str, PartScore]:
+    async def _score_parts(
+        self, blobs: Sequence[str], *, with_removed_rows: bool = False
+    ) -> dict[str, PartScore]:
         scores: dict[str, PartScore] = {}
-        await self._scorer.score_parts(list(set(blobs)), scores.__setitem__)
+        scorer = self._published_scorer if with_removed_rows else self._scorer
+        await scorer.score_parts(list(set(blobs)), scores.__setitem__)
         return scores
+
+    async def _score_defective_parts(self, blobs: Sequence[str]) -> dict[str, PartScore]:
+        """After a removal, only the nearest rows of all patches show that the scorer knows it."""
+        tail, history = await read_tail(self._archive), self._archive.store.history
+        if not tail.list_removals() and history.retracted_version <= self._stable_version:
+            return await self._score_parts(blobs)
+        scores, nearest_ids = dict[str, PartScore](), list[VectorIds]()
+        for blob in dict.fromkeys(blobs):
+            (patches,) = await read_patches(self._archive, [blob])
+            distances, ids = await self._scorer.compute_distances(patches)
+            scores[blob] = PartScore(float(distances.max()), patches[[distances.argmax()]])
+            nearest_ids.append(ids)
+        await self._check_not_removed(nearest_ids)
+        return scores
+
+    async def _select_thresholds(
+        self, defect_scores: Mapping[str, float], good: Sequence[tuple[float, str]]
+    ) -> dict[str, float]:
+        """Return each defect's threshold on `stable`, given the scores without removed rows.
+
+        A removal near a good part raises that part's score, since `stable` lacks the merge's
+        repair. A defect within the raised threshold keeps that of `stable` as it was published.
+        """
+        raised = published = compute_threshold([s for s, _ in good], DEFAULT_FALSE_REJECT_RATE)
+        if min(defect_scores.values()) <= raised:
+            scores = await self._score_parts([blob for _, blob in good], with_removed_rows=True)
+            good_scores = [scores[blob].score for _, blob in good]
+            published = compute_threshold(good_scores, DEFAULT_FALSE_REJECT_RATE)
+        return {b: raised if score > raised else published for b, score in defect_scores.items()}
 
     async def _compute_candidate_threshold(
         self, good: Sequence[tuple[float, str]], sufficient: float
@@ -195,30 +235,36 @@ class _Comparison:
     async def check_evaluation_set(self, parts: Sequence[tuple[StoredPart, str]]) -> list[_Block]:
         """Each version has its own threshold, from the good parts, as in `evaluate_version`."""
         defective = [(part, blob) for part, blob in parts if part.label == "defective"]
-        scores = await self._score_parts([blob for _, blob in defective])
+        scores = await self._score_defective_parts([blob for _, blob in defective])
         distances = await self._search_added(
             [item.farthest_patch for item in scores.values()],
             [item.score for item in scores.values()],
         )
         lowered = dict(zip(scores, distances.tolist(), strict=True))
-        if all(lowered[blob] >= item.score for blob, item in scores.items()):
+        if not (affected := {b: s.score for b, s in scores.items() if lowered[b] < s.score}):
             return []
         good_blobs = [blob for part, blob in parts if part.label == "good"]
         good_scores = await self._score_parts(good_blobs)
         good = [(good_scores[blob].score, blob) for blob in good_blobs]
-        threshold = compute_threshold([score for score, _ in good], DEFAULT_FALSE_REJECT_RATE)
-        suspects = [(p, b) for p, b in defective if scores[b].score > threshold >= lowered[b]]
+        thresholds = await self._select_thresholds(affected, good)
+        suspects = [
+            (part, blob)
+            for part, blob in defective
+            if blob in affected and affected[blob] > thresholds[blob] >= lowered[blob]
+        ]
         blocks: list[tuple[float, _Block]] = []
         for start in range(0, len(suspects), _BATCH_PART_COUNT):
             batch = suspects[start : start + _BATCH_PART_COUNT]
             results = await self._compute_distances([blob for _, blob in batch])
+            await self._check_not_removed([result.stable_ids for result in results])
             blocks += (
-                (score, _create_block(part.part_id, None, threshold, result))
-                for (part, _), result in zip(batch, results, strict=True)
-                if (score := result.candidate.max()) <= threshold
+                (score, _create_block(part.part_id, None, thresholds[blob], result))
+                for (part, blob), result in zip(batch, results, strict=True)
+                if (score := result.candidate.max()) <= thresholds[blob]
             )
-        if blocks:
-            threshold = await self._compute_candidate_threshold(good, max(s for s, _ in blocks))
+        if not blocks:
+            return []
+        threshold = await self._compute_candidate_threshold(good, max(s for s, _ in blocks))
         return [block for score, block in blocks if score <= threshold]
 
     # The contributions to name
@@ -316,10 +362,7 @@ class PromotionGate:
             if blob not in known.patches
         }
         await check_patches(archive, names)
-        scorer = VersionScorer(
-            self._scoring, archive, stable, retry_seconds=_RETRY_SECONDS, without_removed_rows=True
-        )
-        comparison, blocks = _Comparison(archive, scorer, added_ids), list[_Block]()
+        comparison, blocks = _Comparison(archive, self._scoring, stable, added_ids), list[_Block]()
         if defects:
             blocks += await comparison.check_defects(
                 defects, known, stable.digest, candidate.digest

@@ -284,7 +284,9 @@ OPERATIONS = {
         VECTORS,
         evaluation.PatchQuery,
     ),
-    "unregister_defect": Operation("End a defect's registration; return its ID.", str),
+    "unregister_defect": Operation(
+        "End a defect's registration; return its ID.", str, query=evaluation.ChangeQuery
+    ),
     "dismiss_defect": Operation(
         "Let the gate ignore a registered defect; return its ID.", str, evaluation.DismissalRequest
     ),

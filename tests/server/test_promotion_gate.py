@@ -11,7 +11,7 @@ import pytest
 
 from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.merging import build_draft
-from refbank.errors import InvalidInputError, UnavailableError
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol import evaluation
 from refbank.protocol.channels import ChannelState, GateBlock
 from refbank.protocol.evaluation import (
@@ -321,6 +321,35 @@ async def test_registrations_and_the_set_are_refused_beyond_their_limits(plant, 
     await plant.sets.remove_part(plant.archive, PartRemovalQuery(part_id="a"), "ada")
     await plant.add_part("c", "good", patches)
     assert len(await RecordSet(plant.archive).read_latest()) == 8
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+async def test_a_delayed_attempt_undoes_no_later_change(plant, is_published):
+    archive, sets, registrations = plant.archive, plant.sets, plant.registrations
+    crack, defect = create_points(40), (plant.archive, "line-1", "crack")
+    await plant.publish_rows(create_points(0))
+    await plant.register_defect("dent", create_points(30))
+    addition = EvaluationPartQuery(part_id="a", label="good", request_id="1" * 32)
+    removal = PartRemovalQuery(part_id="a", request_id="2" * 32)
+    attempts = [
+        lambda: sets.add_part(archive, addition, crack, "ada"),
+        lambda: sets.remove_part(archive, removal, "ada"),
+        lambda: registrations.register_defect(*defect, crack + 1, "line-1", "3" * 32),
+        lambda: registrations.dismiss_defect(*defect, "ada", "a good part", "4" * 32),
+        lambda: registrations.unregister_defect(*defect, "line-1", "5" * 32),
+    ]
+    for send_attempt in attempts:
+        await send_attempt()
+        await send_attempt()  # The reply was lost.
+    await plant.add_part("a", "defective", crack)
+    await plant.register_defect("crack", crack)
+    if is_published:
+        await plant.publish_rows(create_points(1))
+    expected = await RecordSet(archive).read_latest()
+    for send_attempt in attempts:
+        with pytest.raises(ConflictError, match="superseded"):
+            await send_attempt()
+    assert await RecordSet(archive).read_latest() == expected
 
 
 async def test_lost_patches_are_named_and_a_repetition_stores_them_again(plant, nodes):

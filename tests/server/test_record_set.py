@@ -59,7 +59,7 @@ async def test_the_next_version_lists_a_record_once_and_frees_its_copy(nodes):
         await node.publish_version()
     history = PartTypeStore(node.archive.store.directory).history  # from its log
     assert [history.read_records(version) for version in (1, 2)] == [(entry,), ()]
-    assert history.records.is_listed(entry, 1)
+    assert history.records.is_listed(entry.record_id, 1)
     await node.archive.reconcile_copies()
     assert node.archive.copies.list_entries() == []
     assert not (await node.coordinator.transact(reads=[keys.RECORDS])).records

@@ -35,8 +35,8 @@ class RecordIndex:
         apply_records(latest, unpublished)
         return latest
 
-    def is_listed(self, record: LedgerRecord, max_version: float) -> bool:
-        return 0 < self._listing_versions.get(record.record_id, 0) <= max_version
+    def is_listed(self, record_id: str, max_version: float) -> bool:
+        return 0 < self._listing_versions.get(record_id, 0) <= max_version
 
     def list_versions(
         self, after_version: int, max_version: int, *, with_audit_entries: bool = False

@@ -43,7 +43,11 @@ def check_part_size(byte_count: int) -> None:
         )
 
 
-class PatchQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class ChangeQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    request_id: RecordId | None = None  # The attempts of one call share it, and apply only once.
+
+
+class PatchQuery(ChangeQuery, frozen=True, kw_only=True):
     extractor_id: str | None = None
     part_type_id: str | None = None
 
@@ -61,7 +65,7 @@ class EvaluationPartQuery(PatchQuery, frozen=True, kw_only=True):
 
 class PartRemovalQuery(ReasonQuery, frozen=True, kw_only=True, forbid_unknown_fields=True):
     part_id: PartId
-    request_id: RecordId | None = None  # With the same one, a retry succeeds again.
+    request_id: RecordId | None = None  # as in ChangeQuery
 
 
 class EvaluationPart(msgspec.Struct, frozen=True, kw_only=True):
@@ -154,6 +158,7 @@ class DefectListQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_
 
 class DismissalRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     reason: Text
+    request_id: RecordId | None = None  # as in ChangeQuery
 
 
 class RegisteredDefect(msgspec.Struct, frozen=True, kw_only=True):

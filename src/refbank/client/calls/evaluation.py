@@ -32,6 +32,10 @@ from refbank.vectors import convert_to_array, convert_to_rows
 EVALUATION_TIMEOUT_SECONDS = 900.0
 
 
+def _create_request_id() -> str:
+    return secrets.token_hex(16)
+
+
 def _format_station_path(part_type: str, station_id: str, *segments: str) -> str:
     return format_path(part_type, "stations", validate_name(station_id, "station_id"), *segments)
 
@@ -62,6 +66,7 @@ class EvaluationCalls(LedgerCalls):
             part_id=part_id,
             label=label,
             defect_class=defect_class,
+            request_id=_create_request_id(),
             extractor_id=extractor_id,
         )
         array = convert_to_array(patches, "patches")
@@ -97,7 +102,7 @@ class EvaluationCalls(LedgerCalls):
         reason: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> None:
-        path, request_id = format_path(part_type, "evaluation-parts"), secrets.token_hex(16)
+        path, request_id = format_path(part_type, "evaluation-parts"), _create_request_id()
         query = create_message(
             PartRemovalQuery, part_id=part_id, reason=reason, request_id=request_id
         )
@@ -156,7 +161,7 @@ class EvaluationCalls(LedgerCalls):
     ) -> None:
         """Let the gate ignore a registered defect. Its station still checks it."""
         path = _format_defect_path(part_type, station_id, defect_id) + "/dismissal"
-        message = create_message(DismissalRequest, reason=reason)
+        message = create_message(DismissalRequest, reason=reason, request_id=_create_request_id())
         await self._request_ledger(part_type, "PUT", path, str, timeout_seconds, message=message)
 
     # A Station's sync makes these calls.
@@ -195,7 +200,11 @@ class EvaluationCalls(LedgerCalls):
             _format_defect_path(part_type, station_id, defect_id),
             str,
             timeout_seconds,
-            query={"extractor_id": extractor_id, "part_type_id": part_type_id},
+            query={
+                "extractor_id": extractor_id,
+                "part_type_id": part_type_id,
+                "request_id": _create_request_id(),
+            },
             chunks=encode_array(convert_to_rows(patches, name="patches")),
         )
 
@@ -203,4 +212,5 @@ class EvaluationCalls(LedgerCalls):
         self, part_type: str, station_id: str, defect_id: str, *, timeout_seconds: float = TIMEOUT
     ) -> None:
         path = _format_defect_path(part_type, station_id, defect_id)
-        await self._request_ledger(part_type, "DELETE", path, str, timeout_seconds)
+        query = {"request_id": _create_request_id()}
+        await self._request_ledger(part_type, "DELETE", path, str, timeout_seconds, query=query)

@@ -8,6 +8,7 @@ from refbank.errors import InvalidInputError
 from refbank.protocol.evaluation import (
     MAX_DEFECT_PATCH_COUNT,
     MAX_EVALUATION_PART_BYTES,
+    ChangeQuery,
     DefectListQuery,
     DefectThreshold,
     DismissalRequest,
@@ -159,20 +160,27 @@ class EvaluationApi:
                 f"{MAX_DEFECT_PATCH_COUNT}, so send the farthest ones"
             )
         author = request[CREDENTIAL_KEY].subject
-        await self._registrations.register_defect(archive, station_id, defect_id, patches, author)
+        await self._registrations.register_defect(
+            archive, station_id, defect_id, patches, author, query.request_id
+        )
         return create_json_response(defect_id)
 
     async def unregister_defect(self, request: web.Request) -> web.Response:
         defect_id = validate_name(request.match_info["defect_id"], "defect_id")
+        request_id = parse_parameters(request.query, ChangeQuery).request_id
         archive, station_id = await self._admit_station_change(request)
         author = request[CREDENTIAL_KEY].subject
-        await self._registrations.unregister_defect(archive, station_id, defect_id, author)
+        await self._registrations.unregister_defect(
+            archive, station_id, defect_id, author, request_id
+        )
         return create_json_response(defect_id)
 
     async def dismiss_defect(self, request: web.Request) -> web.Response:
         station_id = validate_name(request.match_info["station_id"], "station_id")
         defect_id = validate_name(request.match_info["defect_id"], "defect_id")
-        reason = (await read_message(request, DismissalRequest)).reason
+        message = await read_message(request, DismissalRequest)
         archive, author = await self._open_archive(request), request[CREDENTIAL_KEY].subject
-        await self._registrations.dismiss_defect(archive, station_id, defect_id, author, reason)
+        await self._registrations.dismiss_defect(
+            archive, station_id, defect_id, author, message.reason, message.request_id
+        )
         return create_json_response(defect_id)

@@ -84,7 +84,7 @@ def exclude_published(entries: Sequence[Entry], history: History, max_version: i
         if isinstance(entry, Contribution):
             return index >= 0 and bool(versions[index] <= max_version)
         if isinstance(entry, LedgerRecord):
-            return history.records.is_listed(entry, max_version)
+            return history.records.is_listed(entry.record_id, max_version)
         if (
             isinstance(entry, Withdrawal)
             and 0 < history.get_withdrawal_version(entry) <= max_version

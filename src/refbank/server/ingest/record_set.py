@@ -3,11 +3,14 @@
 from __future__ import annotations
 
 import asyncio
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
+from blake3 import blake3
 
+from refbank.errors import ConflictError
 from refbank.protocol.records import (
     LedgerRecord,
     RecordList,
@@ -66,23 +69,38 @@ class RecordSet(Ledger):
         await self._archive.collector.protect_blobs([digest], self._archive.version)
         return digest
 
+    def _is_applied(self, snapshot: LedgerSnapshot, record_id: str) -> bool:
+        return self._history.records.is_listed(record_id, math.inf) or any(
+            record.record_id == record_id for record in snapshot.tail.records
+        )
+
     async def update_value(
         self,
         key: str,
         decide: Callable[[dict[str, LedgerRecord]], Update | None],
         patches: Vectors | None = None,
+        request_id: str | None = None,
     ) -> LedgerRecord | None:
         """Return the latest record of `key` once it is confirmed.
 
         `decide` gets the latest record of every key, and returns None to change nothing. It runs
         again if the key changes meanwhile. `patches` become the record's blob, and a repetition
-        stores them again.
+        stores them again. A `request_id` applies once, so an attempt that a paused node continues
+        cannot undo a later change.
         """
+        record_id = request_id and blake3(f"{key}/{request_id}".encode()).hexdigest(16)
         name, marker_key = self._name, keys.format_record_marker_key(self._name, key)
         while True:
             snapshot = await self._read_snapshot(marker_key)
+            is_applied = record_id is not None and self._is_applied(snapshot, record_id)
             latest = self._compute_latest(snapshot)
-            if (update := await asyncio.to_thread(decide, latest)) is None:
+            if not is_applied:
+                update = await asyncio.to_thread(decide, latest)
+            elif latest[key].record_id == record_id:
+                update = None
+            else:
+                raise ConflictError(f"a later change has superseded {request_id=}")
+            if update is None:
                 record = latest.get(key)
                 if record is not None and record.blob is not None and patches is not None:
                     await self._replicate_blobs(snapshot, [await self.write_patches(patches)])
@@ -91,6 +109,7 @@ class RecordSet(Ledger):
                 return record
             record = msgspec.structs.replace(
                 update.record,
+                record_id=record_id or update.record.record_id,
                 key=key,
                 sequence=compute_next_sequence(latest.get(key), update.record.created_at),
                 blob=None if patches is None else await self.write_patches(patches),
@@ -113,7 +132,9 @@ class RecordSet(Ledger):
         archive, name = self._archive, self._name
         while True:
             snapshot, version = await self._read_snapshot(), archive.version
-            unlisted = [r for r in records if not self._history.records.is_listed(r, version)]
+            unlisted = [
+                r for r in records if not self._history.records.is_listed(r.record_id, version)
+            ]
             stored = {record.record_id: record for record in snapshot.tail.records}
             if not (missing := [r for r in unlisted if r.record_id not in stored]):
                 break
@@ -155,7 +176,9 @@ class RecordSet(Ledger):
             if page != versions:
                 return RecordList(records=records, next_after_version=page[-1])
             records += (
-                r for r in snapshot.tail.records if not history.records.is_listed(r, after_version)
+                r
+                for r in snapshot.tail.records
+                if not history.records.is_listed(r.record_id, after_version)
             )
             blobs = list_live_blobs(self._compute_latest(snapshot))
             return RecordList(records=unite_records(records), blobs=blobs)

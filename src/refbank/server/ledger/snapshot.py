@@ -230,7 +230,7 @@ class LedgerSnapshot:
             select_retractions(applied),
             select_withdrawals(applied),
             tuple(removal for removal in unrecorded if removal.removal_id not in applied_ids),
-            records=tuple(r for r in self.tail.records if not is_listed(r, math.inf)),
+            records=tuple(r for r in self.tail.records if not is_listed(r.record_id, math.inf)),
         )
 
     def _add_pending(

@@ -106,7 +106,7 @@ class EvaluationSets:
             return Update(replace(create_record(author), value=part), is_near)
 
         record = await self._records.update_value(
-            archive, key, decide, "add an evaluation part", patches
+            archive, key, decide, "add an evaluation part", patches, request_id=query.request_id
         )
         assert record is not None
         return _create_message(record)
@@ -115,8 +115,6 @@ class EvaluationSets:
         key = _format_key(query.part_id)
 
         def decide(latest: dict[str, LedgerRecord]) -> Update | None:
-            if key in latest and latest[key].record_id == query.request_id:
-                return None
             if key not in latest or not isinstance(part := latest[key].value, StoredPart):
                 raise NotFoundError(
                     f"the evaluation set of part_type={archive.name!r} has no "
@@ -128,9 +126,11 @@ class EvaluationSets:
                 reason=query.reason,
                 description=f"the {part.label} part_id={part.part_id}",
             )
-            return Update(replace(record, record_id=query.request_id or record.record_id))
+            return Update(record)
 
-        await self._records.update_value(archive, key, decide, "remove an evaluation part")
+        await self._records.update_value(
+            archive, key, decide, "remove an evaluation part", request_id=query.request_id
+        )
 
     async def list_parts(self, archive: Archive) -> list[EvaluationPart]:
         latest = await RecordSet(archive).read_latest()

@@ -70,11 +70,12 @@ class PartTypeRecords:
         action: str,
         patches: Vectors | None = None,
         needs_rerun: Callable[[], bool] = lambda: True,
+        request_id: str | None = None,
     ) -> LedgerRecord | None:
         """Like `RecordSet.update_value`, and then `rerun_gate` if `needs_rerun`."""
         record_set = await self.open_for_writing(archive, action)
         async with self._slots.setdefault(archive, asyncio.Semaphore(_CONCURRENT_UPDATE_COUNT)):
-            record = await record_set.update_value(key, decide, patches)
+            record = await record_set.update_value(key, decide, patches, request_id)
         if needs_rerun():
             await self.rerun_gate(archive.name)
         return record

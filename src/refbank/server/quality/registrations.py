@@ -89,7 +89,13 @@ class Registrations:
         )
 
     async def register_defect(
-        self, archive: Archive, station_id: str, defect_id: str, patches: Vectors, author: str
+        self,
+        archive: Archive,
+        station_id: str,
+        defect_id: str,
+        patches: Vectors,
+        author: str,
+        request_id: str | None = None,
     ) -> None:
         """Other patches replace the registered ones. The same ones stay dismissed."""
         key, digest = format_defect_key(station_id, defect_id), compute_vectors_digest(patches)
@@ -119,10 +125,17 @@ class Registrations:
             is_near = is_near_limit(count, evaluation.MAX_PART_TYPE_DEFECT_COUNT)
             return Update(replace(create_record(author), value=defect), is_near)
 
-        await self._records.update_value(archive, key, decide, "register a defect", patches)
+        await self._records.update_value(
+            archive, key, decide, "register a defect", patches, request_id=request_id
+        )
 
     async def unregister_defect(
-        self, archive: Archive, station_id: str, defect_id: str, author: str
+        self,
+        archive: Archive,
+        station_id: str,
+        defect_id: str,
+        author: str,
+        request_id: str | None = None,
     ) -> None:
         """An unknown defect is no error. The station sends the audit entry of its decision."""
         key = format_defect_key(station_id, defect_id)
@@ -130,10 +143,18 @@ class Registrations:
         def decide(latest: dict[str, LedgerRecord]) -> Update | None:
             return Update(create_record(author)) if _get_defect(latest, key) else None
 
-        await self._records.update_value(archive, key, decide, "unregister a defect")
+        await self._records.update_value(
+            archive, key, decide, "unregister a defect", request_id=request_id
+        )
 
     async def dismiss_defect(
-        self, archive: Archive, station_id: str, defect_id: str, author: str, reason: str
+        self,
+        archive: Archive,
+        station_id: str,
+        defect_id: str,
+        author: str,
+        reason: str,
+        request_id: str | None = None,
     ) -> None:
         key = format_defect_key(station_id, defect_id)
 
@@ -151,7 +172,9 @@ class Registrations:
             )
             return Update(replace(record, value=replace(defect, is_dismissed=True)))
 
-        await self._records.update_value(archive, key, decide, "dismiss a defect")
+        await self._records.update_value(
+            archive, key, decide, "dismiss a defect", request_id=request_id
+        )
 
     # Queries
 

@@ -49,6 +49,14 @@ async def test_blobs_are_copied_between_mounts_after_the_disk_space_check(tmp_pa
     assert blobs.verify(intact)
 
 
+async def test_a_blob_that_a_peer_gets_after_the_first_attempt_is_linked(tmp_path, monkeypatch):
+    (blobs, registry), (other_blobs, _) = open_store(tmp_path, "a"), open_store(tmp_path, "b")
+    digest = other_blobs.write([b"late"])
+    monkeypatch.setattr(SharingSource, "link_blobs", AsyncMock(return_value=[digest]))
+    await SharingSource(AsyncMock(), blobs, registry).fetch_blobs([digest])
+    assert blobs.get_path(digest).samefile(other_blobs.get_path(digest))
+
+
 async def test_station_works_alone_without_a_writable_registry(tmp_path):
     (tmp_path / "registry").touch()
     (blobs, registry), source = open_store(tmp_path, "a"), AsyncMock()

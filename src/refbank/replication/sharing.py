@@ -171,14 +171,19 @@ class SharingSource:
         await asyncio.wait([future], timeout=SHARING_TIMEOUT_SECONDS)
         return future.result() if future.done() else None
 
+    def _link_blob(self, peer: Peer, digest: str) -> bool:
+        """Return whether the blob is now present."""
+        with contextlib.suppress(OSError):
+            os.link(Path(peer.blob_directory, digest), self._blobs.get_path(digest))
+            if self._blobs.verify(digest):
+                sync_directory(self._blobs.directory)
+        return digest in self._blobs
+
     def _link_blobs(self, digests: list[str]) -> list[str]:
         blobs = self._blobs
         for peer in self._registry.list_peers():
             for digest in [digest for digest in digests if digest not in blobs]:
-                with contextlib.suppress(OSError):
-                    os.link(Path(peer.blob_directory, digest), blobs.get_path(digest))
-                    if blobs.verify(digest):
-                        sync_directory(blobs.directory)
+                self._link_blob(peer, digest)
         return [digest for digest in digests if digest not in blobs]
 
     def _copy_blobs(self, digests: list[str]) -> list[str]:
@@ -188,11 +193,13 @@ class SharingSource:
                 with (
                     contextlib.suppress(OSError, UnavailableError),  # The latter if it is corrupt.
                     Path(peer.blob_directory, digest).open("rb") as file,
-                    contextlib.closing(blobs.create_writer()) as writer,
                 ):
-                    while chunk := file.read(_COPY_BYTES):
-                        writer.write(chunk)
-                    writer.commit(digest)
+                    if self._link_blob(peer, digest):  # The peer has only just got it.
+                        continue
+                    with contextlib.closing(blobs.create_writer()) as writer:
+                        while chunk := file.read(_COPY_BYTES):
+                            writer.write(chunk)
+                        writer.commit(digest)
         return [digest for digest in digests if digest not in blobs]
 
     async def link_blobs(self, digests: Iterable[str]) -> list[str]:

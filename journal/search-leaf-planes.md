@@ -72,11 +72,20 @@ At 1,536 dimensions, the new scan gave 1.23 with AMX. The int8 copy then cut ver
   beyond. The exponent is fitted between those.
 - **Balanced leaves for every cell with planes** made 32 and 64 dimensions 11 to 18% slower, so cells
   without anchors keep their clusters. Anchors gained nothing at 20,000 rows.
+- **The threshold mode at 256 dimensions** is 3 to 11% slower than in 0.5.0. With few patches, the
+  stages wait for lines that the float32 scan streamed. Prefetching the whole next block gained nothing.
 - **Chunks of 288 or 416 patches**, to fit the L1 cache, were no faster.
 - **Wrong guess: AMX would triple the speed.** Storing a tile costs more than multiplying it, and did
   not overlap with the comparisons: 18 ns for two tiles alone, 35 with them, and 45 to 55 with
   gathering the patches. Dense tiles without leaf planes need 1.8 times as many, and in a
   microbenchmark each cost 0.65 to 1.0 times as much. A busy sibling slowed a product from 7 to 16 ns.
+
+## What a review of the margins found
+
+- Versions of one base shared the int8 copies, although one that loads its rows from disk has zeros
+  for its removed rows. The other version then pruned live rows. Copies now belong to one array of rows.
+- The plane test converted two sums to float32 before their offsets cancelled. That rounding grows
+  with the leaf's scale, which no margin covered. The sums are now added as integers.
 
 ## Roofline
 

@@ -38,7 +38,9 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Placement under load](fleet-placement.md)
 - [The full fleet on 64 scoring cores](fleet-smaller-replicas.md)
 - [Replacing a storage node without an administrator](fleet-spares.md)
+- [What a real part costs in a node](node-cost.md)
 - [One dispatcher, and readers without the GIL](node-dispatcher.md)
+- [Free-threaded CPython, or several scoring processes](node-interpreter-lock.md)
 - [One table of node health](node-health.md)
 - [A node's TLS sessions](node-tls.md)
 - [A node's workers receive, search and reply](node-workers.md)

@@ -78,12 +78,17 @@ dimensions took 51 core-s on one thread, as on 0.5.0 beside it.
 
 **2,400 x 4,000 rows on five nodes of 4 cores missed its 300 s by far.** After about 370 s, one version
 with 3.2M of the 9.6M `overlapping` rows was published. All nodes shared one disk, which took about
-7 uploads a second, and 31 s for the bases. The merge started after a minute with 1.8M rows, which fitted
+7 uploads a second, and 31 s for the bases. Admission then counted a speedup for the group. The merge started after a minute with 1.8M rows, which fitted
 the bank unreduced (62 s). Its second round had to swap out much of that bank (31 s of scoring and 151 s).
 
 **A bank of 10M rows** was not built at 256 dimensions: the run ended at its time limit. At 8 dimensions,
 a version of 4,000 rows took 3.5 to 4.7 s, nearly all of it passes over the 10M slots, and the process
 peaked at 4.1 GB. Above 2.7 GB of rows, a worker keeps only the codes, 30% of the rows' size.
+
+**Scoring beside a merge is not settled.** On three nodes of 2 cores that other programs also used, at 8
+parts a second, the p99 rose from 73 to 92 ms during a later version on 0.5.0, and from 134 to 180 ms and
+91 to 340 ms in two runs now (`--parts-per-second`). Without idle cores the division also gained nothing:
+41 s and 108 core-s, against 35 s and 70.
 
 ## What limits it now
 
@@ -111,7 +116,7 @@ peaked at 4.1 GB. Above 2.7 GB of rows, a worker keeps only the codes, 30% of th
 ## Admission
 
 The estimate was 3.1 times the CPU time of a first version of noise, and 1.5 to 2.8 times that of later
-ones. A row now counts 79 microseconds in place of 110, and the selection 1.2 passes in place of 1.4. Only
-a speedup of 1.6 counts for the group, although more nodes give more. A merger whose group is busy then
-still ends the largest backlog alone, after 636 s. The limit of 4 GiB stays, because the disks' reserve
-is sized for it.
+ones. A row now counts 79 microseconds in place of 110, and the selection 1.2 passes in place of 1.4.
+The estimate stays that of one node. For a while it counted a speedup of 1.6 for the group, which
+admitted 636 s of one node's work. With busy nodes, the loss of the merger near the end would then have
+exceeded 15 minutes. The limit of 4 GiB stays too, because the disks' reserve is sized for it.

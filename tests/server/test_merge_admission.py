@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import time
-from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -59,14 +58,6 @@ def test_costlier_data_fills_the_backlog_sooner(context):
     ]
     assert 720 > len(floods[0]) > len(floods[1]) > len(floods[2]) > 0
     assert all(estimate_total(context, flood) <= 420 for flood in floods)
-
-
-def test_a_group_admits_more_than_a_node_and_no_more_than_a_node_merges_in_time():
-    flood, divided = create_flood(4000, UNPRUNABLE), replace(FULL_BANK, is_divided=True)
-    alone, together = (admit_uploads(context, flood) for context in (FULL_BANK, divided))
-    assert len(together) > 1.4 * len(alone)
-    assert estimate_total(divided, together) <= 420 < estimate_total(FULL_BANK, together) <= 640
-    assert estimate_total(divided, flood[:2]) == estimate_total(FULL_BANK, flood[:2])
 
 
 def test_slow_merges_and_an_old_backlog_reduce_the_room():

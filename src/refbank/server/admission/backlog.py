@@ -107,7 +107,6 @@ class Backlog:
             removal_seconds,
             bool(work and work.has_interrupted_removals),
             vector_count=head.vector_count if head else 0,
-            is_divided=is_upgraded and self._count_machines(part_type) > 1,
             version_seconds=estimate_version_seconds(head.row_count if head else 0)
             if is_upgraded
             else estimate_mixed_version_seconds(len(self._catalog.part_types)),

@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,9 +27,6 @@ MAX_BACKLOG_AGE_SECONDS = 400.0
 _MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
 _MAX_BYTES, _MAX_STATION_BYTES = 4 * 2**30, 3 * 2**30
 _MAX_COUNT, _MAX_STATION_COUNT = 10_000, 4000
-# Two nodes reach this speedup. More do not count, so that a merger whose group is busy with other
-# work still finishes the largest backlog alone, in 636 s.
-_MAX_UNDIVIDED_SECONDS, _DIVISION_SPEEDUP = 60.0, 1.6
 MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
 # For each merging node, of all of a group's part types. A part type may have a multiple of what
 # remains free, so that flooded ones always leave room for one with a smaller backlog.
@@ -67,15 +64,6 @@ class MergeContext:
     least_other_seconds: float = 0.0
     vector_count: int = 0  # of the history
     version_seconds: float = 0.0  # the fixed cost
-    is_divided: bool = False  # A bare majority of the group has at least two machines.
-
-    def divide_seconds(self, seconds: Seconds) -> Seconds:
-        """Return the uploads' shares of the duration, given those on one node."""
-        total_seconds = seconds.sum()
-        if not self.is_divided or total_seconds <= _MAX_UNDIVIDED_SECONDS:
-            return seconds
-        divided_seconds = (total_seconds - _MAX_UNDIVIDED_SECONDS) / _DIVISION_SPEEDUP
-        return seconds * float((_MAX_UNDIVIDED_SECONDS + divided_seconds) / total_seconds)
 
     def may_rescore_much(self, row_count: int) -> bool:
         """Return whether the entering share of `row_count` new rows is worth a search."""
@@ -129,7 +117,7 @@ class PendingUploads:
         Evictions count only where they are measured: their worst case is far from the usual one.
         """
         samples = np.stack([self._samples[:, 0], np.nan_to_num(self._samples[:, 1])], axis=1)
-        return context.divide_seconds(_estimate_seconds(context, self._row_counts, samples))
+        return _estimate_seconds(context, self._row_counts, samples)
 
     def estimate_range(self, context: MergeContext) -> tuple[float, float]:
         """Return the merge's duration with unsampled uploads at the least and the worst cost."""
@@ -179,11 +167,9 @@ class PendingUploads:
         def find_refusal(seconds: Seconds, other_seconds: float) -> str | None:
             if context.has_interrupted_removals:
                 return "to wait for a slow retraction or withdrawal"
-            station_seconds = context.slowdown * np.bincount(
-                stations, context.divide_seconds(seconds)
-            )
+            station_seconds = context.slowdown * np.bincount(stations, seconds)
             # The slowdown changes only with a version, so it must not refuse every first upload.
-            total_seconds = context.slowdown * seconds.sum() if len(stations) > 1 else seconds[-1]
+            total_seconds = station_seconds.sum() if len(stations) > 1 else seconds[-1]
             # Removals shrink the limit of all stations and that of one in proportion.
             station_seconds *= _MAX_SECONDS / (_MAX_SECONDS - context.removal_seconds)
             excess_seconds = max(station_seconds.max() - _MAX_STATION_SECONDS, 0.0)
@@ -234,8 +220,7 @@ class PendingUploads:
         is_uncertain |= tied_seconds > max_tied_seconds
         if refusal and find_refusal(seconds, 0.0) is None:  # Any part type's sample may admit it.
             is_uncertain = True
-        undivided = replace(context, is_divided=False)  # One task scores a whole upload.
-        own_seconds = float(PendingUploads([upload]).estimate_seconds(undivided)[0])
+        own_seconds = float(PendingUploads([upload]).estimate_seconds(context)[0])
         return AdmissionDecision(
             refusal,
             own_seconds,

@@ -38,6 +38,11 @@ def list_problem_kinds(line):
     return [p.kind for p in line.client.get_status().problems if p.subject == line.part_type]
 
 
+def run_backup_command(line, cluster, command_name, *options):
+    arguments = [line.directory / "backup", *options, "--config", cluster.client_config_path]
+    subprocess.run([sys.executable, "-m", "refbank", command_name, *arguments], check=True)
+
+
 def calibrate_station(line, station):
     station.wait_until_ready(120)
     station.calibrate_threshold(line.sample_parts(19), 0.05)
@@ -148,10 +153,6 @@ def test_a_restore_takes_the_policy_from_an_old_data_directory(clientless_line, 
 
 
 def test_repeated_decisions_pass_the_gate_and_keep_a_later_policy(clientless_line, tmp_path):
-    def run_command(command_name, *options):
-        arguments = [tmp_path / "backup", *options, "--config", cluster.client_config_path]
-        subprocess.run([sys.executable, "-m", "refbank", command_name, *arguments], check=True)
-
     line, name = clientless_line, clientless_line.part_type
     with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
         line.client = cluster.create_client()
@@ -163,16 +164,36 @@ def test_repeated_decisions_pass_the_gate_and_keep_a_later_policy(clientless_lin
             line.client.add_evaluation_part(name, part, part_id=label, label=label)
         for policy in "auto", "manual", "auto":
             line.client.set_promotion_policy(name, policy)
-        run_command("backup")
+        run_backup_command(line, cluster, "backup")
         recover_snapshot(cluster, tmp_path / "snapshot")
         line.client = cluster.create_client()
 
-        run_command("restore", "--decisions-only")
+        run_backup_command(line, cluster, "restore", "--decisions-only")
         channel = wait_for_gate(line, covering)
         assert (channel.policy, channel.version) == ("auto", stable)
         line.client.set_promotion_policy(name, "manual")
-        run_command("restore", "--decisions-only")
+        run_backup_command(line, cluster, "restore", "--decisions-only")
         assert line.client.get_channel(name).policy == "manual"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a recovered cluster does not wait for its backup"
+)
+def test_stable_stays_until_a_lost_policy_is_repeated(clientless_line, tmp_path):
+    line, name = clientless_line, clientless_line.part_type
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(100))
+        take_snapshot(cluster, tmp_path / "snapshot")
+        line.client = cluster.create_client()
+        line.client.set_promotion_policy(name, "manual")
+        run_backup_command(line, cluster, "backup")
+        recover_snapshot(cluster, tmp_path / "snapshot")
+        line.client = cluster.create_client()
+        unvalidated = line.publish_vectors(create_defect(line))
+        run_backup_command(line, cluster, "restore", "--decisions-only")
+        assert line.client.get_channel(name).version < unvalidated
 
 
 @BOTH_PATHS

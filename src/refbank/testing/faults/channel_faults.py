@@ -16,6 +16,8 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from refbank.errors import RefbankError
+from refbank.storage.blobs import BlobStore
+from refbank.testing.directories import find_part_type_directory
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS as TIMEOUT
 from refbank.testing.faults.line_load import DEFECT
@@ -104,6 +106,21 @@ def _publish_old_versions(testbed: FaultTestbed) -> dict[str, int]:
     return versions
 
 
+def _publish_until_collected(testbed: FaultTestbed, version: int) -> None:
+    """A promotion rebuilds a version only once every node has collected one of its bases."""
+    manifest = testbed.client.get_manifest(COLOCATED.name, version, timeout_seconds=TIMEOUT)
+    directories = map(testbed.cluster.get_data_directory, testbed.nodes)
+    stores = [BlobStore(find_part_type_directory(d, COLOCATED.name) / "blobs") for d in directories]
+
+    def list_problems() -> list[str]:
+        if not all(any(shard.base in store for store in stores) for shard in manifest.shards):
+            return []
+        publish_until_compacted(testbed)
+        return [f"some node has each base of {version=}"]
+
+    audit.wait_until_resolved("history", list_problems)
+
+
 def _promote_versions(testbed: FaultTestbed, versions: dict[str, int]) -> None:
     for name, version in versions.items():
         testbed.client.promote_version(name, version, reason="fault test", timeout_seconds=TIMEOUT)
@@ -144,6 +161,8 @@ def kill_at_each_promotion_step(testbed: FaultTestbed) -> None:
     ):
         for name in PROMOTION_FAILPOINTS:
             versions = _publish_old_versions(testbed)
+            if name == "promotion-after-layout":
+                _publish_until_collected(testbed, versions[COLOCATED.name])
             (armed_path := testbed.failpoint_directory / f"{name}.stop").touch()
             promotion = pool.submit(_promote_versions, testbed, versions)
             process_id = targets.wait_until_triggered(armed_path)

@@ -34,6 +34,9 @@ node still had the version's shards. The aborted fault left the policy `manual`,
 then rightly stayed on that `stable`. The fault now waits for the collection. With that change it passed once,
 after the run's first fault and with the same seed.
 
+The snapshot fault then passed in a run of its own. There, `kill@follower-after-decisions` reached no
+failpoint: the campaign lists every `follower-` and `backup-` failpoint, but runs no follower. That is open.
+
 That workload has no reverts, few records and three part types. So a separate script, with checks of its
 own, recorded 24 concurrent uploaders, retractions, uploads that cover a protected defect, promotions,
 reverts, changes of an evaluation set, a part type that is deleted and created again, and five restarting

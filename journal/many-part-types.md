@@ -103,3 +103,9 @@ The limit is 5,000 part types, which leaves room above the 3,100 of the largest 
   heartbeat's timeout of 2.5 s, which a plant's link may not carry.
 - A new credential read all earlier ones only to compare the case of its subject. One key for each
   subject existed already, but not for restored or recovered credentials, so the first creation fills it.
+
+## A run on quieter cores
+
+With 4 cores for each node and 256 real rows, 3,000 part types were all published after 165 s, of which
+the uploads took 131. Creation took 50 ms, the status 0.11 s, and an idle node 0.06 cores. The uploads,
+16 at a time, now set most of that time.

@@ -23,6 +23,10 @@ parts and loses none at the default timeout. Overload and a list that is still d
 connected. After 15 minutes the station stops passing parts, as 0.5.0 did, and the stored time outlasts
 a restart. The checker has no excuse for these refusals any more.
 
+The stricter checker then caught a mistake in one run of a short campaign. The 5 s counted from
+the tracker's construction, but a station that restarts in an outage spends 4 s on opening before it
+reads from a quorum, so it lost parts for 1.5 s. They now count from the start of those reads.
+
 ## An old disk with `trust_stored_version`
 
 Such a station must inspect although its plant's node names a head that nobody can serve, which widens

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
@@ -97,3 +98,16 @@ def test_neither_a_later_retraction_nor_a_restart_extends_the_time_limit(tmp_pat
     tracker = open_tracker(tmp_path)
     assert list(map(list_refused_versions, (899.0, 900.0))) == [[], [4]]
     tracker.close()
+
+
+def test_after_a_slow_opening_parts_wait_for_the_detection_of_an_outage(tmp_path, monkeypatch):
+    clock = SimpleNamespace(seconds=1.0, monotonic=lambda: clock.seconds, time=lambda: 1e9)
+    monkeypatch.setattr(removal_tracker, "time", clock)
+    tracker = open_tracker(tmp_path)
+    tracker.observe_head(replace(create_head(0), epoch="0", removal_revision=1))
+    clock.seconds = 10.0
+    tracker._bank.client = SimpleNamespace(submit_call=lambda call: None)
+    tracker.start(lambda url, has_quorum: None)
+    _, wait_end = tracker._find_missing_list(1)
+    tracker.close()
+    assert wait_end == 10.0 + removal_tracker._WAIT_SECONDS

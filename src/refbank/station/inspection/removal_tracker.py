@@ -91,6 +91,7 @@ class RemovalTracker:
 
     def start(self, observe_node: Callable[[str, bool], None]) -> None:
         """`observe_node` gets each answering node's URL, and whether it has a quorum."""
+        self._connected_at = time.monotonic()  # In an outage, opening takes most of a part's wait.
         poll_forever = functools.partial(self._poll_forever, observe_node)
         self._polling = self._bank.client.submit_call(poll_forever)
 

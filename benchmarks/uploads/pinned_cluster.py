@@ -58,7 +58,7 @@ def create_tokens(cluster, count):
 def measure_cpu_seconds(cluster):
     """Return the CPU time of all nodes' event loops, other threads, etcd members and workers."""
     seconds = Counter()
-    for index in range(NODE_COUNT):
+    for index in range(cluster.node_count):
         node = psutil.Process(cluster.get_process_id(index))
         loop_seconds = next(t.user_time + t.system_time for t in node.threads() if t.id == node.pid)
         seconds["loops"] += loop_seconds

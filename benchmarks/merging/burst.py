@@ -12,6 +12,7 @@ upload once. For its own nodes, it also prints their merge steps, CPU time and l
 import argparse
 import asyncio
 import contextlib
+import itertools
 import json
 import multiprocessing
 import os
@@ -96,7 +97,7 @@ def record_usage(cluster):
 def print_usage(samples, step_count=8):
     print("  seconds: cores of", *CPU_KINDS, "| MB/s to disk")
     bounds = np.unique(np.linspace(0, len(samples) - 1, step_count + 1).astype(int))
-    for first, last in [*zip(bounds, bounds[1:], strict=False), (0, -1)]:
+    for first, last in [*itertools.pairwise(bounds), (0, -1)]:
         (start, old, old_bytes, _), (end, new, new_bytes, _) = samples[first], samples[last]
         print(
             f"  {start - samples[0][0]:.0f}-{end - samples[0][0]:.0f}:",

@@ -174,4 +174,5 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [The manual](manual.md)
 - [Inputs that were misread](misread-inputs.md)
 - [Release review](release-review.md)
+- [What releases 0.2.0 to 0.5.0 changed, in full](earlier-releases.md)
 - [The status page](status-page.md)

@@ -55,7 +55,7 @@ from refbank.server.api import (
     versions,
 )
 from refbank.server.api.application import list_endpoints
-from refbank.server.api.channels import PreviewQuery
+from refbank.server.api.channels import GateQuery, PreviewQuery
 from refbank.server.api.requests import BINARY_TYPE
 from refbank.server.api.routes import NODES, Endpoint
 from refbank.server.api.withdrawals import TraceQuery
@@ -366,7 +366,8 @@ OPERATIONS = {
         query=stations.OffsetQuery,
     ),
     "list_approvals": Operation(
-        "List the approval batches behind a contribution. A station may read only its own.",
+        "List the approval batches behind a contribution or a held upload. A station may read "
+        "only its own.",
         list[Approval],
     ),
     "list_station_reviews": Operation(
@@ -410,6 +411,11 @@ OPERATIONS = {
         "Move stable forward. Repeat it after 503, while an old version is indexed again.",
         channels.Channel,
         channels.PromotionRequest,
+    ),
+    "check_gate": Operation(
+        "List the protected defects that fail on stable and would pass on a version.",
+        channels.GateResult,
+        query=GateQuery,
     ),
     "preview_revert": Operation(
         "List by station what was acknowledged after a version.",
@@ -524,6 +530,7 @@ OPERATIONS = {
         "Record a deletion from a backup.", messages.Tombstone, messages.Tombstone
     ),
     "get_status": Operation("Read the problems, nodes and part types.", messages.ClusterStatus),
+    "get_own_credential": Operation("Read the caller's role and subject.", messages.Credential),
     "get_metrics": Operation(
         "Read this node's metrics.", Content("Prometheus text.", "text/plain")
     ),
@@ -744,7 +751,7 @@ def add_integer_formats(document: dict[str, Any]) -> dict[str, Any]:
 
 
 def list_public_endpoints() -> list[Endpoint]:
-    """Return all routes but those between nodes and the files of the status page."""
+    """Return all routes but those between nodes and the files of the console."""
     with tempfile.TemporaryDirectory() as path:
         directory = ClusterDirectory(path)
         directory.create_cluster(create_members([NodeSpec()], metadata="etcd"), "etcd")

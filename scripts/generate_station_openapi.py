@@ -34,6 +34,7 @@ PARAMETER_DESCRIPTIONS = {
     "shape": "Of a body of raw little-endian floats in row-major order, such as 28,28,256.",
     "dtype": "Of a body of raw floats.",
     "part_id": "The part's ID in the audit trail.",
+    "image_url": "An http or https link to the part's image, which reviewers can open.",
     "top_count": "Compute only this many of the largest distances. The outcome is the same.",
     "above_threshold_only": "Compute only the distances above the threshold. The outcome is the "
     "same, and a part that passes has the score null.",

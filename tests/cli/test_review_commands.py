@@ -59,6 +59,24 @@ def list_ids(items):
     return sorted(item.get("receipt", item)["contribution_id"] for item in items)
 
 
+def test_an_image_link_is_listed_while_held_and_traced_once_approved(
+    admin_cli, admin_client, part_types, create_rows
+):
+    door, url = part_types[0], "http://images.plant-7/A-1042.png"
+    np.save("part.npy", 1000 * create_rows(50, 1))
+    arguments = "contribute", door, "part.npy", "--station-id", "p07-s1", "--image-url"
+    assert "expected an http or https URL" in admin_cli.read_error(*arguments, "file:///A.png")
+    admin_cli.run_command(*arguments, url)
+    (held,) = admin_client.list_held_contributions(door)
+    assert url in admin_cli.read_text("contributions", "parts", door, held.contribution_id)
+
+    admin_client.wait_until_published(admin_client.approve_contribution(door, held.contribution_id))
+    (approval,) = admin_cli.read_json("contributions", "parts", door, held.contribution_id)
+    assert approval["image_url"] == url
+    vector_id = admin_client.get_contribution(door, held.contribution_id).first_vector_id
+    assert url in admin_cli.read_text("contributions", "trace", door, vector_id)
+
+
 def test_one_command_approves_a_plant_or_a_time_range(admin_cli, part_types, send_rows):
     door, hood = part_types
     plant_ids = [send_rows(door, "p07-s1", 1000), send_rows(hood, "p07-s2", 1000)]

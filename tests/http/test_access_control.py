@@ -136,6 +136,39 @@ def test_basic_credential_authorizes_no_change(send_request, shared_cluster):
     assert send_request("PUT", "/v1/part-types/basic", {"dimension": 4}, **options).status == 401
 
 
+def test_basic_credential_authorizes_a_decision_only_from_the_console(
+    send_request, shared_cluster, admin_client, empty_part_type
+):
+    def send_change(headers, role="reviewer", path="/promotion-policy", index=3):
+        password = base64.b64encode(f":{tokens[role]}".encode()).decode()
+        headers = headers | {"Authorization": f"Basic {password}"}
+        path, options = f"/v1/part-types/{empty_part_type}{path}", {"token": None, "index": index}
+        return send_request("PUT", path, {"policy": "manual"}, headers=headers, **options).status
+
+    roles = "reader", "reviewer", "admin"
+    tokens = {role: admin_client.create_credential(role, "ada").token for role in roles}
+    marker, origin = {"X-Requested-With": "refbank-console"}, shared_cluster.endpoints[3]
+    console = marker | {"Origin": origin}
+    for headers in (
+        {"Origin": origin, "Sec-Fetch-Site": "same-origin"},
+        {"Origin": origin, "X-Requested-With": "com.example.browser"},
+        marker,
+        marker | {"Origin": "null"},
+        marker | {"Origin": shared_cluster.endpoints[0]},
+        console | {"Sec-Fetch-Site": "same-site"},
+        console | {"Sec-Fetch-Site": "cross-site"},
+    ):
+        assert send_change(headers) == 401, headers
+    assert send_change(console, "reader") == 401
+    assert send_change(console, "admin", "/settings") == 401
+    assert admin_client.get_channel(empty_part_type, "stable").policy == "auto"
+
+    assert send_change(console) == 200  # The last node forwards the request.
+    behind_proxy = {"Origin": "https://refbank.example", "Sec-Fetch-Site": "same-origin"}
+    assert send_change(marker | behind_proxy, index=0) == 200
+    assert admin_client.get_channel(empty_part_type, "stable").policy == "manual"
+
+
 def test_revocation_reaches_every_node(send_request, shared_cluster, admin_client):
     revoked, kept = (admin_client.create_credential("station", "s1") for _ in range(2))
     assert send_request("GET", "/v1/part-types", token=revoked.token).status == 200

@@ -163,6 +163,7 @@ def test_every_operation_answers_as_described(
     scope = call("preview_revert", **door, to_version=1)["scope"]
     version = call("revert_part_type", {"scope": scope, "reason": "test"}, **door)["version"]
     version = max(version, call("get_channel", **door, channel="stable")["version"])
+    assert call("check_gate", **door, version=version)["defects"] == []
     call("promote_version", {"version": version, "reason": "test"}, **door)
     call("set_promotion_policy", {"policy": "auto"}, **door)
     call("list_station_changes", **door, station_id="s1", after_version=1)
@@ -184,6 +185,7 @@ def test_every_operation_answers_as_described(
     page = call("get_signed_removals", **door, after_version=0, max_version=version)
     assert call("check_signed_removals", page["signed"], **door)["outcome"] == "present"
     call("get_status")
+    assert call("get_own_credential")["role"] == "admin"
     for operation_id in ("restore_orphans", "discard_orphans"):
         assert call(operation_id, {"contribution_ids": ["none"]}, **door) == []
 

@@ -130,13 +130,16 @@ def test_known_defects_are_added_overridden_and_removed(calibrated_service, line
 
 def test_an_approval_is_traced_and_withdrawn(calibrated_service, line, encode_npy):
     call, part = calibrated_service.call, line.sample_patches(1, offset=1)
-    batch_id = call("/v1/approve", encode_npy(part), part_id="A-1")["batch_id"]
+    call("/v1/approve", encode_npy(part), image_url="javascript:alert(1)", status=400)
+    url = "https://images.plant-1.example/Größe%201.png?a=1&b=2"
+    batch_id = call("/v1/approve", encode_npy(part), part_id="A-1", image_url=url)["batch_id"]
     (receipt,) = call("/v1/sync")["receipts"]
     line.wait_until(lambda: line.compute_distances(part)[0] == 0)
     (vector_id,) = line.client.score_patches(
         line.part_type, part, version=line.get_head().version
     ).vector_ids
-    assert line.client.trace_vector(line.part_type, vector_id).origin.part_id == "A-1"
+    origin = line.client.trace_vector(line.part_type, vector_id).origin
+    assert (origin.part_id, origin.image_url) == ("A-1", url)
     result = call("/v1/batches/{batch_id}/withdraw", batch_id=batch_id, reason="a scratch")
     assert result == {"contribution_ids": [receipt["contribution_id"]]}
     assert call("/v1/state")["withdrawn_batch_ids"] == [batch_id]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import sys
+import time
 from concurrent import futures
 from pathlib import Path
 from typing import Annotated
@@ -37,7 +38,8 @@ from refbank.errors import (
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import read_claims
 from refbank.protocol.ledger import Receipt
-from refbank.protocol.limits import MAX_CONTRIBUTION_ROW_COUNT
+from refbank.protocol.limits import MAX_CONTRIBUTION_ROW_COUNT, MAX_SCORE_PATCH_COUNT
+from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.vectors import compute_vectors_digest, reshape_to_rows
 
@@ -45,6 +47,19 @@ from refbank.vectors import compute_vectors_digest, reshape_to_rows
 CHUNK_BYTES = 32 * 2**20
 _PROGRESS_INTERVAL_SECONDS = 0.5
 _SEQUENCE_DIGIT_COUNT = 13  # 52 bits, which JSON parsers that use float64 keep exactly
+
+
+def _create_origins(image_url: str | None, row_count: int, max_row_count: int) -> Origins | None:
+    """Name the file as one approval batch. No station issues the batch ID 0."""
+    if image_url is None:
+        return None
+    if row_count > (limit := min(max_row_count, MAX_SCORE_PATCH_COUNT)):
+        raise InvalidInputError(
+            f"--image-url needs one part of at most {limit} rows, not {row_count}"
+        )
+    approval, indices = Approval(batch_id=0, image_url=image_url), tuple(range(row_count))
+    rows = ApprovalRows(approval=approval, row_indices=indices, patch_indices=indices)
+    return Origins(approvals=(rows,), sent_at=time.time())
 
 
 def _list_published_receipts(client: Client, part_type: str, station_id: str) -> dict[str, Receipt]:
@@ -127,6 +142,10 @@ def contribute_file(
             show_default="unknown",
         ),
     ] = UNKNOWN_RESIDUAL_RADIUS,
+    image_url: Annotated[
+        str | None,
+        typer.Option(help="If the file is one part: an http or https link to its image."),
+    ] = None,
     skip_review: Annotated[
         bool,
         typer.Option("--skip-review", help="Do not screen the vectors. Administrators only."),
@@ -152,6 +171,7 @@ def contribute_file(
             raise InvalidInputError(f"{file} is empty; expected at least one row")
         chunk_row_count = min(CHUNK_BYTES // (4 * dimension), MAX_CONTRIBUTION_ROW_COUNT)
         starts = range(0, len(rows), chunk_row_count)
+        origins = _create_origins(image_url, len(rows), chunk_row_count)
         digests = [
             compute_vectors_digest(convert_slice(rows, start, chunk_row_count, file))
             for start in progress.track(starts, description="Checking")
@@ -169,6 +189,7 @@ def contribute_file(
                         station_id=station_id,
                         sequence=derived_sequence if sequence is None else sequence + index,
                         residual_radius=residual_radius,
+                        origins=origins,
                         extractor_id=extractor_id,
                         skip_review=skip_review,
                         timeout_seconds=timeout_seconds,

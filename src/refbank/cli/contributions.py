@@ -139,6 +139,34 @@ def show_contribution(
         _print_record(client.get_contribution(part_type, contribution_id), as_json)
 
 
+@application.command("parts")
+def list_parts(
+    part_type: PartTypeArgument,
+    contribution_id: ContributionArgument,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """List the approved parts behind a contribution or a held upload, with their image links."""
+    with open_client(config) as client:
+        held = {item.contribution_id: item for item in client.list_held_contributions(part_type)}
+        approvals = client.list_approvals(
+            held.get(contribution_id) or client.get_contribution(part_type, contribution_id).receipt
+        )
+    if as_json:
+        print_json(approvals)
+        return
+    print_records(
+        {
+            "Batch": lambda a: a.batch_id,
+            "Part": lambda a: a.part_id,
+            "Approved": lambda a: a.approved_at and format_time(a.approved_at),
+            "Operator": lambda a: a.operator,
+            "Image": lambda a: a.image_url,
+        },
+        approvals,
+    )
+
+
 @application.command("trace")
 def trace_vector(
     part_type: PartTypeArgument,

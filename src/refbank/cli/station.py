@@ -115,6 +115,7 @@ def _print_explanation(explanation: Explanation) -> None:
                 "Row's patch": origin.patch_index,
                 "Row approved": format_time(origin.approved_at),
                 "Row approved by": origin.operator,
+                "Row's image": origin.image_url,
             }
         is_withdrawn = record.nearest_vector_id in contribution.withdrawn_vector_ids
         fields["Row removed since"] = is_withdrawn or contribution.retraction is not None

@@ -54,6 +54,15 @@ class GateBlock(msgspec.Struct, frozen=True, kw_only=True):
     defects: tuple[BlockingDefect, ...]  # the first ones
 
 
+class GateResult(msgspec.Struct, frozen=True, kw_only=True):
+    """What the gate says now about promoting `version`. It passes if `defects` is empty."""
+
+    version: int
+    stable_version: int
+    has_protected_defects: bool  # Without one, every version passes.
+    defects: tuple[BlockingDefect, ...]  # Only the first ones name their contributions.
+
+
 class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What the catalog and a backup store about a part type's `stable`."""
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 import zlib
 from typing import Annotated
 
@@ -15,9 +16,30 @@ from refbank.protocol.limits import MAX_SEQUENCE
 MAX_ORIGINS_BYTES = 16 * 2**20
 MAX_PART_ID_LENGTH = 256
 MAX_OPERATOR_LENGTH = 128
+MAX_IMAGE_URL_LENGTH = 1024
 MAX_ORIGINAL_COUNT = 16
 
+# Every reader of the ledger sees the URL, so it must not hold a user name and password.
+_IMAGE_URL_PATTERN = re.compile(r"(?ia)https?://[^/\\?#@]+([/?#].*)?")
+# Spaces, controls, bidirectional controls and surrogates. Unlike `str.isprintable`, this does not
+# depend on the Python version, so every node decodes what one has stored.
+_FORBIDDEN_IN_URL = re.compile(r"[\x00-\x20\x7f-\xa0\u2000-\u200f\u2028-\u206f\ud800-\udfff]")
+
 Index = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
+
+
+def validate_image_url(image_url: object) -> str | None:
+    if image_url is None or (
+        isinstance(image_url, str)
+        and len(image_url) <= MAX_IMAGE_URL_LENGTH
+        and not _FORBIDDEN_IN_URL.search(image_url)
+        and _IMAGE_URL_PATTERN.fullmatch(image_url)
+    ):
+        return image_url
+    raise InvalidInputError(
+        f"image_url={image_url!r:.80}; expected an http or https URL of at most "
+        f"{MAX_IMAGE_URL_LENGTH} characters, without a user name, and with %20 for each space"
+    )
 
 
 class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -29,6 +51,10 @@ class Approval(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Of its first patches, instead of `approved_at` for a batch from release 0.3.0 or earlier.
     batch_digest: Annotated[str, Meta(pattern="^[0-9a-f]{1,64}$")] | None = None
     operator: Annotated[str, Meta(max_length=MAX_OPERATOR_LENGTH)] | None = None  # who approved it
+    image_url: str | None = None  # where its plant keeps the image; refbank never requests it
+
+    def __post_init__(self) -> None:
+        validate_image_url(self.image_url)
 
     @property
     def identity(self) -> str | None:
@@ -63,6 +89,7 @@ class RowOrigin(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     patch_index: int | None
     batch_digest: str | None = None
     operator: str | None = None
+    image_url: str | None = None
 
 
 class Original(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

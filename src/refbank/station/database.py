@@ -107,6 +107,7 @@ COMMIT;
 _SIXTH_SCHEMA = """
 BEGIN;
 ALTER TABLE approvals ADD COLUMN operator TEXT;
+ALTER TABLE approvals ADD COLUMN image_url TEXT;
 PRAGMA user_version = 6;
 COMMIT;
 """

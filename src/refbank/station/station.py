@@ -31,6 +31,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import RetractionRequest
+from refbank.protocol.origins import validate_image_url
 from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES
 from refbank.station.calibration.calibrator import CalibrationOptions
@@ -230,14 +231,16 @@ class Station:
         *,
         part_id: str | None = None,
         operator: str | None = None,
+        image_url: str | None = None,
         deduplicate: bool = False,
     ) -> int:
         """Store one approval batch durably, and return its batch ID. Needs no cluster.
 
         A batch with a part that is unlike the calibration parts, or one that is approved during a
         shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared. Its rows in the
-        bank trace to `part_id` and `operator`. With `deduplicate`, a repeated call returns the
-        first one's batch ID, unless that batch has been evicted, withdrawn or quarantined.
+        bank trace to `part_id`, `operator` and `image_url`, an http or https link to its image.
+        With `deduplicate`, a repeated call returns the first one's batch ID, unless that batch has
+        been evicted, withdrawn or quarantined.
         """
         components = self._components
         self._check_writable()
@@ -252,6 +255,7 @@ class Station:
                 components.monitor.has_shift,
                 deduplicate,
                 create_message(StationAttribution, operator=operator).operator,
+                validate_image_url(image_url),
             )
         except OverloadedError as error:
             components.sync_monitor.record_approval(error)

@@ -19,7 +19,7 @@ from refbank.protocol.ledger import ContributionRecord, Receipt, SequenceCancell
 from refbank.protocol.limits import validate_name
 from refbank.protocol.npy import decode_array
 from refbank.protocol.origins import Approval
-from refbank.protocol.reviews import StationReviews
+from refbank.protocol.reviews import HeldContribution, StationReviews
 from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.vectors import Vectors
@@ -103,9 +103,9 @@ class StationCalls(LedgerCalls):
         )
 
     async def list_approvals(
-        self, receipt: Receipt, *, timeout_seconds: float = TIMEOUT
+        self, receipt: Receipt | HeldContribution, *, timeout_seconds: float = TIMEOUT
     ) -> list[Approval]:
-        """Return the approval batches that a contribution named as the origins of its rows."""
+        """Return the approval batches that an upload named as the origins of its rows."""
         path = format_contribution_path(receipt.part_type, receipt.contribution_id) + "/approvals"
         return await self._request_ledger(
             receipt.part_type, "GET", path, list[Approval], timeout_seconds

@@ -18,7 +18,7 @@ from refbank.protocol.messages import (
     Member,
 )
 from refbank.server.api.audit import read_attribution
-from refbank.server.api.authorization import filter_status
+from refbank.server.api.authorization import OWN_CREDENTIAL_PATH, filter_status
 from refbank.server.api.forwarding import forward_request
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -67,6 +67,7 @@ class AdministrationApi:
         ]
         return [
             Endpoint("GET", "/v1/status", self.get_status, READERS),
+            Endpoint("GET", OWN_CREDENTIAL_PATH, self.get_own_credential, READERS),
             Endpoint("GET", SCORING_URLS_PATH, self.list_scoring_urls, EVERYONE, "storage"),
             *(Endpoint(*change, ADMINISTRATORS, "storage") for change in changes),
             Endpoint("POST", REPLACEMENT_PATH, self.replace_with_spare, NODES),
@@ -82,6 +83,9 @@ class AdministrationApi:
         status = await node.reporter.create_status()
         credential = node.catalog.limit_credential(request[CREDENTIAL_KEY], omits_later=True)
         return create_json_response(filter_status(status, credential))
+
+    async def get_own_credential(self, request: web.Request) -> web.Response:
+        return create_json_response(request[CREDENTIAL_KEY])
 
     async def list_scoring_urls(self, request: web.Request) -> web.Response:
         catalog, nonce = self._node.catalog, parse_parameters(request.query, ScoringUrlQuery).nonce

@@ -8,7 +8,7 @@ import random
 import time
 from typing import cast
 
-from aiohttp import BasicAuth, web
+from aiohttp import web
 
 from refbank.errors import (
     AuthenticationError,
@@ -30,6 +30,7 @@ from refbank.server.api.backups import DECISION_CALLS, BackupApi, add_backup_sta
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.channels import ChannelApi
 from refbank.server.api.connections import Connection
+from refbank.server.api.console import adapt_refusal, check_browser_change, read_token
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.evaluation import EvaluationApi
@@ -67,7 +68,6 @@ from refbank.server.api.slow_nodes import (
     refuse_over_slow_link,
 )
 from refbank.server.api.stations import StationApi
-from refbank.server.api.status_page import adapt_refusal
 from refbank.server.api.upload_queue import UploadQueue
 from refbank.server.api.uploads import QUEUED_PATHS
 from refbank.server.api.versions import VersionApi
@@ -85,14 +85,8 @@ logger = logging.getLogger(__name__)
 
 
 def _authenticate_request(node: Node, request: web.Request) -> Caller:
-    header = request.headers.get("Authorization", "")
-    scheme, _, token = header.partition(" ")
-    # Browsers resend Basic credentials by themselves, so those must never authorize a change.
-    if scheme.lower() == "basic" and request.method == "GET":
-        with contextlib.suppress(ValueError):
-            token = BasicAuth.decode(header).password
     own_urls = list_own_urls(node.config.member, node.catalog)
-    caller = node.keyring.authenticate_caller(token, request.headers, own_urls)
+    caller = node.keyring.authenticate_caller(read_token(request), request.headers, own_urls)
     credential = caller.credential
     node.check_revocation(credential)
     connection = cast(Connection, request.protocol)
@@ -143,6 +137,7 @@ def _create_handler(
     node: Node, endpoint: Endpoint, budget: MemoryBudget, turns: RequestTurns | None
 ) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
+        check_browser_change(request, endpoint)
         caller = _authenticate_request(node, request)
         credential = caller.credential
         if turns is not None and credential.role == "station":

@@ -13,8 +13,8 @@ from refbank.protocol.credentials import (
 from refbank.protocol.endpoint_trust import SCORING_URLS_PATH
 from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
+from refbank.server.api.console import PAGE_FILES
 from refbank.server.api.routes import PART_TYPE, Endpoint
-from refbank.server.api.status_page import PAGE_FILES
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
 from refbank.server.distribution.report_batches import BATCH_PATH
@@ -34,9 +34,10 @@ _NODE_PROBLEM_KINDS = (
     "packing_lacks_space",
     "peer_link_broken",
 )
+OWN_CREDENTIAL_PATH = "/v1/own-credential"
 _FILTERED_PATHS = frozenset(
-    {"/v1/part-types", "/v1/status", SCORING_URLS_PATH, SHARD_SCORES_PATH, *PAGE_FILES}
-)
+    {"/v1/part-types", "/v1/status", OWN_CREDENTIAL_PATH, SCORING_URLS_PATH, SHARD_SCORES_PATH}
+).union(PAGE_FILES)
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 _STATION_PATHS = RELAYED_REPORT_PATH, PART_TYPE + "/replica/outage-checks"
 # A scoring token of any role may call these.

@@ -7,6 +7,7 @@ from aiohttp import web
 
 from refbank.errors import ConflictError
 from refbank.protocol.channels import (
+    GateResult,
     PolicyRequest,
     PromotionRequest,
     RevertRequest,
@@ -34,6 +35,10 @@ class PreviewQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     station_ids: str | None = None  # separated by commas; by default all
 
 
+class GateQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    version: Version
+
+
 class ChannelApi:
     def __init__(self, node: Node) -> None:
         self._node = node
@@ -50,6 +55,7 @@ class ChannelApi:
                 REVIEWERS,
                 "group",
             ),
+            Endpoint("GET", PART_TYPE + "/gate", self.check_gate, READERS, "group"),
             Endpoint("POST", PART_TYPE + "/promotions", self.promote_version, REVIEWERS, "group"),
             Endpoint("GET", PART_TYPE + "/revert-preview", self.preview_revert, READERS, "group"),
             Endpoint("POST", PART_TYPE + "/reverts", self.revert_part_type, REVIEWERS, "group"),
@@ -76,6 +82,25 @@ class ChannelApi:
         archive = await self._open_archive(request, "set a promotion policy")
         snapshot = await self._node.channels.set_policy(archive, message, author)
         return create_json_response(snapshot.create_channel("stable"))
+
+    async def check_gate(self, request: web.Request) -> web.Response:
+        version, gate = (
+            parse_parameters(request.query, GateQuery).version,
+            self._node.promotion_gate,
+        )
+        archive = await self._open_archive(request, "run the gate")
+        candidate, defects = await archive.find_manifest(version), []
+        stable_version = (await read_snapshot(archive.coordinator, archive.name)).stable.version
+        if version > stable_version:
+            stable = await archive.find_manifest(stable_version)
+            defects = await gate.find_blocking_defects(archive, stable, candidate)
+        result = GateResult(
+            version=version,
+            stable_version=stable_version,
+            has_protected_defects=await gate.has_registrations(archive),
+            defects=tuple(defects),
+        )
+        return create_json_response(result)
 
     async def promote_version(self, request: web.Request) -> web.Response:
         message = await read_message(request, PromotionRequest)

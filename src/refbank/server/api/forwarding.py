@@ -12,16 +12,11 @@ from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE
 from refbank.protocol.messages import Member
 from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER
 from refbank.protocol.transport import NodeUnreachableError
+from refbank.server.api.console import read_token
 from refbank.server.node import Node
 
 FORWARDED_HEADER = "Refbank-Forwarded"
-_COPIED_HEADERS = (
-    "Authorization",
-    PRIORITY_HEADER,
-    TIMEOUT_HEADER,
-    BATCH_IDS_HEADER,
-    WAS_HELD_HEADER,
-)
+_COPIED_HEADERS = (PRIORITY_HEADER, TIMEOUT_HEADER, BATCH_IDS_HEADER, WAS_HELD_HEADER)
 _TIMEOUT_SECONDS = 600.0
 
 
@@ -32,6 +27,7 @@ async def forward_request(
     if "Authorization" not in request.headers:  # The transport would add this node's token.
         raise AuthenticationError(INVALID_TOKEN_MESSAGE)
     request_headers = {n: request.headers[n] for n in _COPIED_HEADERS if n in request.headers}
+    request_headers["Authorization"] = f"Bearer {read_token(request)}"
 
     async def send_request(member: Member) -> web.Response:
         async with node.transport.open_response(

@@ -13,8 +13,8 @@ from cryptography import x509
 from refbank.banks.store import PartTypeStore
 from refbank.errors import InvalidInputError
 from refbank.protocol.messages import PartType, StationStatus
+from refbank.server.api.console import list_page_endpoints
 from refbank.server.api.routes import READERS, Endpoint
-from refbank.server.api.status_page import list_page_endpoints
 from refbank.server.archive.bank_shares import BankShares
 from refbank.server.metrics import NodeMetrics, encode_metrics
 from refbank.server.node import Node

@@ -75,13 +75,8 @@ def _get_station_id(request: web.Request) -> str:
     return validate_name(request.match_info["station_id"], "station_id")
 
 
-async def _find_own_contribution(
-    request: web.Request, uploads: StationUploads
-) -> tuple[ContributionRecord, str]:
-    contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
-    record, blob = await uploads.find_contribution(contribution_id)
-    authorize_station(request, record.receipt.station_id)
-    return record, blob
+def _get_contribution_id(request: web.Request) -> str:
+    return validate_name(request.match_info["contribution_id"], "contribution_id")
 
 
 class StationApi:
@@ -101,7 +96,7 @@ class StationApi:
             Endpoint("GET", station + "/reviews", self.list_station_reviews, CONTRIBUTORS, "group"),
             Endpoint("POST", cancellations, self.cancel_sequence, CONTRIBUTORS, "group"),
             Endpoint("POST", approvals, self.record_withdrawn_approval, CONTRIBUTORS, "group"),
-            Endpoint("GET", item + "/approvals", self.list_approvals, REMOVERS, "group"),
+            Endpoint("GET", item + "/approvals", self.list_approvals, READERS | REMOVERS, "group"),
             Endpoint("GET", retracted, self.export_retracted_vectors, EVERYONE, "group"),
             Endpoint("GET", withdrawn, self.export_withdrawn_vectors, REMOVERS, "group"),
             Endpoint(
@@ -161,8 +156,9 @@ class StationApi:
 
     async def list_approvals(self, request: web.Request) -> web.Response:
         _, uploads = await self._open_uploads(request)
-        _, blob = await _find_own_contribution(request, uploads)
-        return create_json_response(await uploads.list_approvals(blob))
+        station_id, approvals = await uploads.list_approvals(_get_contribution_id(request))
+        authorize_station(request, station_id)
+        return create_json_response(approvals)
 
     async def _export_rows(
         self, request: web.Request, select_rows: Callable[[ContributionRecord], Sequence[int]]
@@ -170,7 +166,8 @@ class StationApi:
         """A station must recognize its removed rows, also if its disk no longer holds them."""
         offset = parse_parameters(request.query, OffsetQuery).offset
         archive, uploads = await self._open_uploads(request)
-        record, blob = await _find_own_contribution(request, uploads)
+        record, blob = await uploads.find_contribution(_get_contribution_id(request))
+        authorize_station(request, record.receipt.station_id)
         if not (row_indices := select_rows(record)):
             raise NotFoundError(
                 f"contribution_id={record.receipt.contribution_id!r} of part_type="

@@ -105,10 +105,17 @@ class StationUploads(Ledger):
             )
         return record, snapshot.get_blob(record)
 
-    async def list_approvals(self, blob: str) -> list[Approval]:
-        archive = self._archive
-        origins = await archive.fetcher.read_locally(read_origins, archive.store.blobs, blob)
-        return [item.approval for item in origins.approvals] if origins else []
+    async def list_approvals(self, contribution_id: str) -> tuple[str, list[Approval]]:
+        """Return the station ID and the approval batches of an acknowledged or held upload."""
+        record, held, snapshot = await self.read_state(contribution_id)
+        if record is not None:
+            station_id, blob = record.receipt.station_id, snapshot.get_blob(record)
+        elif held is not None and held.review.rejection is None:
+            station_id, blob = held.review.station_id, held.blob
+        else:
+            raise NotFoundError(f"the rejection of contribution_id={contribution_id} deleted it")
+        origins = await self._read_locally(read_origins, self._archive.store.blobs, blob)
+        return station_id, [item.approval for item in origins.approvals] if origins else []
 
     async def read_rows(
         self, record: ContributionRecord, blob: str, row_indices: NDArray[np.int64]

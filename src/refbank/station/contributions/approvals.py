@@ -65,6 +65,7 @@ class Approvals:
         has_shift: bool,
         deduplicate: bool,
         operator: str | None = None,
+        image_url: str | None = None,
     ) -> int:
         """`model` is None without a calibration. `has_shift` is that of the inspected parts."""
         array = convert_to_array(patches, "patches")
@@ -80,7 +81,7 @@ class Approvals:
                     record_part_size(properties, patch_count)
             if len(rows) == 0:
                 raise InvalidInputError("patches is empty; expected at least one row")
-            batch_id = self._reference_set.add_batch(rows, part_id, operator)
+            batch_id = self._reference_set.add_batch(rows, part_id, operator, image_url)
             if digest:
                 self._database.insert_row("batch_digests", batch_id, digest)
             if model is None:

@@ -130,7 +130,11 @@ class ReferenceSet:
         return is_in_range and bool(self.list_issued_batch_ids(batch_id, batch_id + 1))
 
     def add_batch(
-        self, rows: NDArray[Any], part_id: str | None = None, operator: str | None = None
+        self,
+        rows: NDArray[Any],
+        part_id: str | None = None,
+        operator: str | None = None,
+        image_url: str | None = None,
     ) -> int:
         """Store all of `rows` or none. Only one segment at a time is converted to float32."""
         row_bytes = 4 * rows.shape[1]
@@ -163,7 +167,7 @@ class ReferenceSet:
                 self._database.insert_row("coverages", array_id, coverage.tobytes())
                 if start == 0:
                     self._database.insert_row(
-                        "approvals", batch_id, array_id, time.time(), part_id, operator
+                        "approvals", batch_id, array_id, time.time(), part_id, operator, image_url
                     )
         return batch_id
 
@@ -178,12 +182,10 @@ class ReferenceSet:
 
     def read_approval(self, batch_id: int) -> Approval:
         """A batch from release 0.3.0 has no time. One evicted before 0.5.0 has only its ID."""
-        statement = "SELECT approved_at, part_id, operator FROM approvals WHERE batch_id = ?"
+        columns = "batch_id", "approved_at", "part_id", "operator", "image_url"
+        statement = f"SELECT {', '.join(columns)} FROM approvals WHERE batch_id = ?"
         if rows := self._database.run_query(statement, batch_id):
-            approved_at, part_id, operator = rows[0]
-            return Approval(
-                batch_id=batch_id, approved_at=approved_at, part_id=part_id, operator=operator
-            )
+            return Approval(**dict(zip(columns, rows[0], strict=True)))
         statement = "SELECT digest FROM untimed_batches WHERE batch_id = ?"
         rows = self._database.run_query(statement, batch_id)
         return Approval(batch_id=batch_id, batch_digest=rows[0][0] if rows else None)

@@ -42,6 +42,7 @@ class ApprovalQuery(ArrayQuery, frozen=True, kw_only=True):
 
     part_id: str | None = None
     operator: str | None = None
+    image_url: str | None = None
 
 
 class CalibrationQuery(ArrayQuery, frozen=True, kw_only=True):

@@ -22,7 +22,7 @@ async function fetchJson(path) {
   try {
     // The origin omits a credential in the page's URL, which fetch would refuse.
     response = await fetch(new URL(path, location.origin), {
-      headers: { "X-Requested-With": "fetch" }, // A refusal then opens no password dialog.
+      headers: { "X-Requested-With": "refbank-console" }, // A refusal then opens no password dialog.
       signal: AbortSignal.timeout(1000 * REQUEST_TIMEOUT_SECONDS),
     });
   } catch (error) {

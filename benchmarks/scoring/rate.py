@@ -30,6 +30,7 @@ import numpy as np
 import psutil
 
 from benchmarks.cluster import add_bank_options, create_scenario, open_cluster
+from benchmarks.scoring.phases import format_phases, read_phases
 from benchmarks.scoring.rate_banks import Banks
 from benchmarks.scoring.rate_faults import FAULT_NAMES, FaultTrials
 from benchmarks.scoring.rate_load import LINE_SIZE, OpenLoad, schedule_lines
@@ -114,8 +115,8 @@ def run_merges(client, banks):
 
 
 class Trials:
-    def __init__(self, load, process_ids, duration_seconds):
-        self.load, self.duration_seconds = load, duration_seconds
+    def __init__(self, load, config, process_ids, duration_seconds):
+        self.load, self.config, self.duration_seconds = load, config, duration_seconds
         self.processes = list(map(psutil.Process, process_ids))
         self.results = {}  # by rate
 
@@ -128,7 +129,7 @@ class Trials:
         self.load.connect_stations(rate)
         if self.results and next(reversed(self.results.values()))["refused"]:
             self.load.send_parts(0.2 * rate, RECOVERY_SECONDS)  # Clients forget the overload.
-        cpu_seconds = self.read_cpu_seconds()
+        phases, cpu_seconds = read_phases(self.config), self.read_cpu_seconds()
         _, latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
         served = latencies[np.isfinite(latencies)]
         percentiles, count = compute_percentiles(served), max(len(served), 1)
@@ -137,10 +138,12 @@ class Trials:
             "refused": len(latencies) - len(served),
             "p50_ms": percentiles.p50,
             "p99_ms": percentiles.p99,
+            "mean_ms": served.sum() / count,
             "node_cpu_ms": 1000 * (self.read_cpu_seconds() - cpu_seconds) / count,
             "client_cpu_ms": 1000 * client_seconds / len(latencies),
         }
         print(f"{label} {rate:.0f}/s:", *(f"{key}={value:.4g}" for key, value in result.items()))
+        print(format_phases(read_phases(self.config) - phases))
         return result["refused"] == 0 and result["p99_ms"] <= MAX_P99_MS
 
     def measure_overload(self, sustained_rate):
@@ -216,7 +219,7 @@ def measure_rate(options, banks, search_seconds, cores):
         initial_rate = options.initial_rate or 0.3 * core_count / search_seconds.mean()
         with OpenLoad(admin, config, banks, cores[core_count:]) as load:
             process_ids = map(cluster.get_process_id, range(cluster.node_count))
-            trials = Trials(load, process_ids, options.trial_seconds)
+            trials = Trials(load, config, process_ids, options.trial_seconds)
             replicate_everywhere(admin, cluster.node_count)
             trials.run_trial(0.8 * initial_rate, "warm-up")
             with run_merges(admin, banks) as versions:

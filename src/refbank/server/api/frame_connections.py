@@ -48,6 +48,7 @@ class FrameConnection:
         self._parser, self._low_watermark = FrameParser(), 1
         self._refusal: OverloadedError | None = None  # of the frame that is being received
         self._expires_at = math.inf  # unless more bytes move
+        self.first_bytes_at = math.inf  # of the frame that is being received or handled
         self._awaits_reply = self._is_closed = False
         self._has_reader = self._has_missed_event = False  # while another thread uses the stream
 
@@ -91,7 +92,7 @@ class FrameConnection:
     def send_frame(self, header: bytes, body: Sequence[bytes] = ()) -> None:
         if self._is_closed:
             return
-        self._awaits_reply = False
+        self._awaits_reply, self.first_bytes_at = False, math.inf
         self._stream.add_output(b"".join(encode_frame(header, body)))
         try:
             self._send_output()
@@ -198,6 +199,7 @@ class FrameConnection:
             return
         if self._awaits_reply or self._stream.unsent_bytes:
             raise ConnectionAbortedError("the caller sent a request before it read the last reply")
+        self.first_bytes_at = min(self.first_bytes_at, time.monotonic())
         if self._refusal is None:
             try:
                 self.reservation.reserve_bytes_now(parser.count_new_memory(count))

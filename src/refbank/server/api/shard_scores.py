@@ -195,6 +195,7 @@ class _Session(FrameConnection):
             self.dispatcher,
             self._send_outcome,
         )
+        job.receive_seconds = job.created_at - self.first_bytes_at
         self.workers.submit_job(job)
         self._pending = job
 

@@ -3,8 +3,9 @@
 from __future__ import annotations
 
 import math
+import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from refbank.errors import RefbankError, UnavailableError
 from refbank.scoring.guarded_views import GuardedViews
@@ -33,6 +34,10 @@ class SearchJob(Job):
     # A worker calls it once, unless the job has been cancelled.
     deliver_outcome: Callable[[SearchJob, Scores | RefbankError], None]
     is_cancelled: bool = False
+    receive_seconds: float = 0.0  # from the first bytes of its frame to the last
+    created_at: float = field(default_factory=time.monotonic)
+    started_at: float = field(init=False)
+    finished_at: float = field(init=False)
 
     def __post_init__(self) -> None:
         self.patch_count = len(self.patches)

@@ -29,6 +29,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.dispatchers import Dispatchers
 from refbank.server.scoring.host import ShardHost
+from refbank.server.scoring.phases import record_phases
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
 from refbank.server.scoring.statistics import ScoringStatistics
@@ -172,7 +173,7 @@ class ScoringService:
         """Return a search of all of `shards` of one version, or refuse. Any thread may call it."""
         caller = options.caller
         assert caller is not None
-        started_at, name = time.perf_counter(), part_type.name
+        name = part_type.name
         replica = self._host.replicas.get(name)
         selected = replica.select_version(query, shards) if replica else None
         # The name may have been deleted and reused since the request's header was checked.
@@ -200,7 +201,10 @@ class ScoringService:
             if isinstance(outcome, RefbankError):
                 deliver_result(job, outcome)
                 return
-            latency_seconds = time.perf_counter() - started_at if is_live else None
+            latency_seconds = None
+            if is_live:
+                record_phases(job, now := time.monotonic())
+                latency_seconds = now - job.created_at
             self.statistics.record_request(
                 name, caller, part_count, job.used_seconds, latency_seconds
             )

@@ -253,11 +253,12 @@ class ScoringWorkers:
         is_complete = not isinstance(outcomes[0], Exception)
         with self._lock:
             del self._searches[batch]
-            self._charge_batch(batch)
+            finished_at = self._charge_batch(batch)
             if search.is_split and not is_complete:
                 self._queue.split_batch(batch, [j for j in search.jobs if not j.is_cancelled])
                 return
             self._queue.finish_batch(batch, is_complete=is_complete)
         for index, job in enumerate(search.jobs):
+            job.started_at, job.finished_at = now, finished_at
             if not job.is_cancelled:
                 job.deliver_outcome(job, outcomes[index])

@@ -6,6 +6,7 @@ import pytest
 
 from refbank.errors import InvalidInputError
 from refbank.simulation.recordings import (
+    EXCHANGE_DTYPE,
     PART_DTYPE,
     Outcome,
     Recording,
@@ -58,6 +59,15 @@ def test_the_worst_window_shows_a_stall_that_the_overall_p99_hides():
     report = create_report(create_recording(parts))
     assert report.latency_ms.p99 == pytest.approx(10)
     assert report.worst_window_p99_ms == 500 and 40 < report.worst_window_start_seconds <= 50
+
+
+def test_the_slowest_parts_are_broken_down_apart_from_the_typical_ones():
+    parts, exchanges = create_parts(), np.zeros(10_000, EXCHANGE_DTYPE)
+    parts["send_delay_seconds"], exchanges["seconds"], exchanges["node_seconds"] = 1e-3, 7e-3, 4e-3
+    parts["latency_seconds"][::100], exchanges["seconds"][::100] = 0.3, 0.25
+    report = create_report(create_recording(parts, encoded_exchanges=exchanges.tobytes()))
+    assert msgspec.structs.astuple(report.typical_part_ms) == pytest.approx((1, 2, 3, 4), abs=0.01)
+    assert msgspec.structs.astuple(report.slow_part_ms) == pytest.approx((1, 49, 246, 4), abs=0.01)
 
 
 def test_a_failed_upload_is_never_fresh():

@@ -5,6 +5,7 @@ from refbank.errors import InvalidInputError
 from refbank.simulation.scenario import Scenario, override_scenario
 from refbank.simulation.schedule import (
     assign_part_types,
+    count_replicas,
     get_station_slice,
     schedule_parts,
     schedule_uploads,
@@ -96,3 +97,9 @@ def test_real_features_keep_the_scored_parts_out_of_the_bank(tmp_path):
         assert (workload.create_part(0, index + 1) < 0).all()
     with pytest.raises(InvalidInputError, match="has 20 images"):
         load_workload(override_scenario(scenario, fill_row_count=11), 0)
+
+
+def test_only_busy_part_types_get_more_than_the_least_replica_count():
+    assert set(count_replicas(FLEET)) == {2}
+    counts = count_replicas(override_scenario(FLEET, replica_parts_per_second=100))
+    assert (counts[0], counts[-1]) == (4, 2)  # 360 and 12 parts/s

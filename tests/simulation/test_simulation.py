@@ -63,6 +63,7 @@ def test_the_command_fills_scores_checks_and_reports(cluster, tmp_path):
     assert report["part_count"] > 12 and report["refused_count"] == 0
     assert (report["upload_count"], report["failed_upload_count"]) == (4, 0)
     assert report["checked_patch_count"] > 50 and report["violation_count"] == 0
+    assert report["typical_part_ms"]["node"] > 0 and report["typical_part_ms"]["network"] > 0
     assert (tmp_path / "run/report.png").read_bytes().startswith(b"\x89PNG")
     assert cluster.create_client().get_manifest("simulated-00").contribution_count == 6
     recording_path = tmp_path / "run/machine-0.recording"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import enum
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -34,6 +35,19 @@ PART_DTYPE = np.dtype(
     ]
 )
 Parts = NDArray[np.void]
+# The last answered request of a part; zeros if there was none, or if a gateway answered.
+EXCHANGE_DTYPE = np.dtype(
+    [
+        ("seconds", "<f2"),  # from the first byte sent to the reply
+        ("node_seconds", "<f2"),  # in the node's queue and search
+        ("url_checksum", "<u4"),  # see `compute_url_checksum`
+        ("attempt_count", "u1"),
+    ]
+)
+
+
+def compute_url_checksum(url: str) -> int:
+    return zlib.crc32(url.encode())
 
 
 class UploadRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -64,6 +78,7 @@ class Recording(msgspec.Struct, kw_only=True):
     machine_count: int
     machine_indices: list[int] = []
     encoded_parts: bytes = b""  # elements of PART_DTYPE
+    encoded_exchanges: bytes = b""  # one element of EXCHANGE_DTYPE for each part, since 0.6.0
     uploads: list[UploadRecord] = []
     usage: list[UsageSample] = []
     errors: list[str] = []  # examples of refusals
@@ -73,6 +88,10 @@ class Recording(msgspec.Struct, kw_only=True):
     @property
     def parts(self) -> Parts:
         return np.frombuffer(self.encoded_parts, PART_DTYPE)
+
+    @property
+    def exchanges(self) -> NDArray[np.void]:
+        return np.frombuffer(self.encoded_exchanges, EXCHANGE_DTYPE)
 
 
 def merge_recordings(recordings: Sequence[Recording]) -> Recording:

@@ -25,6 +25,15 @@ class Percentiles(msgspec.Struct, frozen=True):
     max: float
 
 
+class LatencyShares(msgspec.Struct, frozen=True):
+    """Where the time of some parts went, as means in ms."""
+
+    simulator: float  # until the load process called the client
+    client: float  # probes, handshakes, and attempts that failed or were overtaken
+    network: float  # the answered request outside the node's queue and search, with TLS
+    node: float
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int
     scenario: Scenario
@@ -40,6 +49,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     worst_window_start_seconds: int
     refusal_latency_ms: Percentiles
     send_delay_ms: Percentiles  # included in the latency; if large, add load processes
+    typical_part_ms: LatencyShares  # from the 45th to the 55th percentile of the served parts
+    slow_part_ms: LatencyShares  # their slowest 1%
     part_type_p99_ms: dict[str, float]
     server_core_count: float  # mean, over all server processes
     parts_per_core_second: float
@@ -66,6 +77,23 @@ def compute_percentiles(values: ArrayLike) -> Percentiles:
 def compute_latencies_ms(parts: Parts) -> NDArray[np.float64]:
     is_served = parts["outcome"] == Outcome.SERVED
     return np.where(is_served, 1000 * parts["latency_seconds"].astype(np.float64), np.inf)
+
+
+def compute_latency_shares(
+    parts: Parts, exchanges: NDArray[np.void], first_quantile: float, last_quantile: float
+) -> LatencyShares:
+    """Average the served `parts` between two quantiles of latency; NaN without `exchanges`."""
+    indices = np.flatnonzero(parts["outcome"] == Outcome.SERVED)
+    if len(exchanges) != len(parts) or not len(indices):
+        return LatencyShares(math.nan, math.nan, math.nan, math.nan)
+    first, end = int(first_quantile * len(indices)), math.ceil(last_quantile * len(indices))
+    indices = indices[np.argsort(parts["latency_seconds"][indices])[first:end]]
+    columns = parts["latency_seconds"], parts["send_delay_seconds"]
+    total, delay, exchange, node = (
+        1000 * float(column[indices].mean(dtype=np.float64))
+        for column in (*columns, exchanges["seconds"], exchanges["node_seconds"])
+    )
+    return LatencyShares(delay, total - delay - exchange, exchange - node, node)
 
 
 def compute_window_percentiles(recording: Recording, window_seconds: int) -> list[Percentiles]:
@@ -125,6 +153,8 @@ def create_report(recording: Recording) -> Report:
         worst_window_start_seconds=worst_start,
         refusal_latency_ms=compute_percentiles(1000 * parts["latency_seconds"][~is_served]),
         send_delay_ms=compute_percentiles(1000 * parts["send_delay_seconds"]),
+        typical_part_ms=compute_latency_shares(parts, recording.exchanges, 0.45, 0.55),
+        slow_part_ms=compute_latency_shares(parts, recording.exchanges, 0.99, 1.0),
         part_type_p99_ms={
             scenario.format_part_type(index): compute_percentiles(
                 latencies[parts["part_type_index"] == index]
@@ -159,6 +189,10 @@ def summarize_report(report: Report) -> dict[str, str]:
     def format_percentiles(values: Percentiles, unit: str) -> str:
         return f"p50 {values.p50:.1f}, p99 {values.p99:.1f}, max {values.max:.1f} {unit}"
 
+    def format_shares(shares: LatencyShares) -> str:
+        items = msgspec.structs.asdict(shares).items()
+        return ", ".join(f"{name} {value:.1f}" for name, value in items) + " ms"
+
     return {
         "load machines": f"{len(report.machine_indices)} of {report.machine_count}",
         "parts per second": f"{report.served_parts_per_second:.1f} served of "
@@ -168,6 +202,8 @@ def summarize_report(report: Report) -> dict[str, str]:
         f"worst {WINDOW_SECONDS} s": f"p99 {report.worst_window_p99_ms:.1f} ms, from "
         f"{report.worst_window_start_seconds} s",
         "simulator's delay": format_percentiles(report.send_delay_ms, "ms"),
+        "a typical part": format_shares(report.typical_part_ms),
+        "the slowest 1%": format_shares(report.slow_part_ms),
         "server CPU": f"{report.server_core_count:.2f} cores, "
         f"{report.parts_per_core_second:.1f} parts per core-second",
         "server memory": f"{report.peak_resident_bytes / 1e9:.2f} GB at the peak",

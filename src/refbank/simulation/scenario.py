@@ -34,6 +34,8 @@ class Scenario(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     fill_contribution_count: Count = 24  # for each part type, before the measurement
     fill_row_count: Count = 1000  # of each of those contributions
     replica_count: Annotated[int, Meta(ge=2)] = 2
+    # A busy part type gets as many replicas as keep each one's share below this rate.
+    replica_parts_per_second: Annotated[float, Meta(gt=0)] | None = None
     sites: tuple[str, ...] = ()  # plants that hold every part type
 
     # Scoring.

@@ -33,6 +33,13 @@ def assign_part_types(scenario: Scenario) -> NDArray[np.int64]:
     return np.repeat(np.arange(scenario.part_type_count), station_counts)[: scenario.station_count]
 
 
+def count_replicas(scenario: Scenario) -> list[int]:
+    """Return the number of replicas to configure for each part type."""
+    rates = np.bincount(assign_part_types(scenario)) * scenario.station_parts_per_second
+    counts = np.ceil(rates / (scenario.replica_parts_per_second or math.inf))
+    return [max(int(count), scenario.replica_count) for count in counts]
+
+
 def get_station_slice(scenario: Scenario, machine_index: int, machine_count: int) -> range:
     """Return one load machine's stations. Those of a line must not share a network link."""
     return range(machine_index, scenario.station_count, machine_count)

@@ -15,9 +15,16 @@ from refbank.client.async_client import AsyncClient
 from refbank.concurrency import log_loop_error
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.scores import ScoreResult
+from refbank.scoring.remote.replicas import TRACED_EXCHANGES, Exchange
 from refbank.simulation.exactness import Answer
 from refbank.simulation.processes import Run, create_async_client
-from refbank.simulation.recordings import PART_DTYPE, Outcome, Recording
+from refbank.simulation.recordings import (
+    EXCHANGE_DTYPE,
+    PART_DTYPE,
+    Outcome,
+    Recording,
+    compute_url_checksum,
+)
 from refbank.simulation.scenario import Scenario, format_station_id
 from refbank.simulation.schedule import assign_part_types, schedule_parts
 from refbank.simulation.workloads import DEFECT_PATCH_COUNT, load_workload
@@ -25,6 +32,7 @@ from refbank.vectors import Vectors
 
 _SAMPLED_PATCHES_PER_PART = 8
 _MAX_ERROR_COUNT = 5
+_NO_EXCHANGE = Exchange("", 0, 0.0, 0.0)
 _START_INTERVAL_SECONDS = 0.025  # before the measurement; the stations' handshakes share one core
 
 
@@ -56,6 +64,7 @@ class _ScoringLoad:
         self._run, self._scenario = run, run.scenario
         self._rng = np.random.default_rng()
         self._parts: list[tuple[float, float, float, int, int, Outcome]] = []
+        self._exchanges: list[tuple[float, float, int, int]] = []
         self._fingerprints: dict[tuple[int, int, int], int] = {}
         self.recording = run.create_recording()
         self.answers: list[Answer] = []
@@ -76,6 +85,7 @@ class _ScoringLoad:
         gc.freeze()
         await asyncio.gather(*map(self._run_station, stations))
         self.recording.encoded_parts = np.array(self._parts, PART_DTYPE).tobytes()
+        self.recording.encoded_exchanges = np.array(self._exchanges, EXCHANGE_DTYPE).tobytes()
 
     async def _run_station(self, station: _StationState) -> None:
         shift_index, times = 0, schedule_parts(self._scenario, station.index)
@@ -107,6 +117,8 @@ class _ScoringLoad:
         send_delay = self._run.get_seconds() - seconds
         pool = _create_pool(scenario, station.index, station.part_type_index)
         pool_index, previous = number % len(pool), station.latest_result
+        exchanges = [_NO_EXCHANGE]
+        TRACED_EXCHANGES.set(exchanges)
         try:
             result = await station.clients[-1].score_patches(
                 scenario.format_part_type(station.part_type_index),
@@ -128,6 +140,9 @@ class _ScoringLoad:
             self._parts.append(
                 (seconds, latency, send_delay, version, station.part_type_index, outcome)
             )
+            last = exchanges[-1]
+            checksum, attempt_count = compute_url_checksum(last.url), min(last.attempt_count, 255)
+            self._exchanges.append((last.seconds, last.node_seconds, checksum, attempt_count))
             if result is not None and self._rng.random() < self._sample_rate:
                 self._sample_answer(station, pool[pool_index], result)
 

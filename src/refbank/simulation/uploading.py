@@ -21,7 +21,7 @@ from refbank.protocol.ledger import Receipt
 from refbank.simulation.processes import Run, create_async_client, create_process_pool
 from refbank.simulation.recordings import Recording, UploadRecord
 from refbank.simulation.scenario import Scenario, format_station_id
-from refbank.simulation.schedule import Upload, assign_part_types, schedule_uploads
+from refbank.simulation.schedule import Upload, assign_part_types, count_replicas, schedule_uploads
 from refbank.simulation.workloads import load_workload
 
 _FILL_TIMEOUT_SECONDS = 7200.0
@@ -70,13 +70,14 @@ def fill_part_types(
     """
     with Client(**msgspec.structs.asdict(config)) as client:
         jobs: list[tuple[int, int]] = []
+        replica_counts = count_replicas(scenario)
         for index in part_type_indices:
             name, workload = scenario.format_part_type(index), load_workload(scenario, index)
             part_type = client.create_part_type(
                 name, workload.dimension, scenario.capacity, extractor_id=workload.extractor_id
             )
             settings = msgspec.structs.replace(
-                part_type.settings, replica_count=scenario.replica_count, sites=scenario.sites
+                part_type.settings, replica_count=replica_counts[index], sites=scenario.sites
             )
             if settings != part_type.settings:
                 client.configure_part_type(name, settings)

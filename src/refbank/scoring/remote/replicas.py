@@ -6,7 +6,8 @@ import asyncio
 import dataclasses
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Protocol
+from contextvars import ContextVar
+from typing import NamedTuple, Protocol
 
 from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Priority
@@ -25,6 +26,19 @@ _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node i
 _OVERLOAD_SECONDS = 5.0  # after a refusal, patches go only to a node whose probe shows room
 _REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
 _PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
+
+
+class Exchange(NamedTuple):
+    """A request that a replica has answered."""
+
+    url: str
+    attempt_count: int  # with hedges and failovers
+    seconds: float  # from the first byte sent to the reply
+    node_seconds: float  # the part of `seconds` that the node spent on its queue and the search
+
+
+# A task that sets a list gets the exchanges of its calls appended to it.
+TRACED_EXCHANGES: ContextVar[list[Exchange] | None] = ContextVar("exchanges", default=None)
 
 
 class RouteSource(Protocol):
@@ -237,6 +251,8 @@ class Replicas:
             health.record_utilization(url, reply.utilization)
             seconds = time.monotonic() - started_at
             estimate.record_answer(seconds, reply.seconds, part_count)
+            if (exchanges := TRACED_EXCHANGES.get()) is not None:
+                exchanges.append(Exchange(url, attempt_count, seconds, reply.seconds))
             if options.priority == "live":
                 health.record_slowdown(url, seconds / part_count / estimate.usual_seconds)
             return result

@@ -80,7 +80,7 @@ def count_work(index, patches, **options):
 def train_with_anchors(rows, thread_count=1):
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(clustering, "MIN_PLANE_ROWS", 4000)
-        patch.setattr(clustering, "MAX_ANCHOR_SURVIVAL", 2)
+        patch.setattr(clustering, "MAX_PLANE_SURVIVAL", 2)
         return ExactIndex.build(rows, thread_count=thread_count)
 
 

@@ -35,8 +35,8 @@ REMAINDER_LABEL = 1
 
 # Planes replace the upper levels of the k-d tree, which are better if more rows than this survive.
 MAX_PLANE_SURVIVAL = 0.35
-# Leaf planes pay where more survive, as in a shard with the dense part of a bank of real features.
-MAX_ANCHOR_SURVIVAL = 0.6
+# Leaf planes pay up to this many times as many, as in the densest shard of a bank of real features.
+ANCHOR_SURVIVAL_RATIO = 1.7
 MIN_PLANE_QUERIES = 200_000  # Fewer queries do not amortize building the planes.
 # Smaller cells pad too many leaves, and the table of a larger one exceeds its memory budget.
 MIN_PLANE_ROWS, MAX_PLANE_ROWS = 50_000, 2_500_000
@@ -69,7 +69,7 @@ class Clusters:
             survival = _estimate_plane_survival(centers, samples)
         # Whether one cell of all rows would pay, with planes alone or with leaf planes too.
         self.suit_planes = survival < MAX_PLANE_SURVIVAL
-        self.suit_anchors = survival < MAX_ANCHOR_SURVIVAL
+        self.suit_anchors = survival < ANCHOR_SURVIVAL_RATIO * MAX_PLANE_SURVIVAL
 
     def assign_rows(self) -> tuple[Indices, NDArray[np.float32]]:
         """Return each row's cluster, and its squared distance to that center."""

@@ -74,6 +74,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 ## Removals and review
 
 - [Channels](channels.md)
+- [`stable` waits after a disaster](suspended-promotions.md)
 - [Evaluation, and the gate's computation](promotion-gate.md)
 - [One kind of confirmed record](confirmed-records.md)
 - [The removal guard](removal-guard.md)

@@ -68,7 +68,7 @@ that is reused while a node is paused.
 | 4 | The gate and `--decisions-only` | The policy `auto` was repeated before the defects, so a blocked version became `stable` | `manual` is repeated first, and promotions and `auto` last |
 | 5 | A policy and `--decisions-only` | It compared the revisions of two histories, and replaced a `manual` that was set after the recovery | An audit entry that the backup lacks marks a later policy |
 | 6 | A policy and `--old-data-directory` | The audit log showed the change to `manual`, but the policy was `auto` | The restore takes the old catalog's channel |
-| 7 | A policy and a recovery | Until `--decisions-only` has run, a cluster that has lost `manual` or a defect promotes what stations resend | Open, with a strict xfail test. The procedure keeps stations disconnected |
+| 7 | A policy and a recovery | Until `--decisions-only` has run, a cluster that has lost `manual` or a defect promotes what stations resend | [Promotions are suspended](suspended-promotions.md) |
 
 A wrong guess: in run 9611, two busy part types got no version for 140 s, while an idle one did. It looked
 like a lost lease. The workload was near the 30 uploads a second that count as a flood, in which a merge

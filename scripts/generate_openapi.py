@@ -605,6 +605,11 @@ OPERATIONS = {
     "restore_head": Operation(
         "Make an uploaded manifest the head; return its version.", int, channels.ChannelState
     ),
+    "resume_promotions": Operation(
+        "End a suspension of stable, given the protection_revision of a repeated backup.",
+        channels.Channel,
+        int,
+    ),
 }
 
 PARAMETER_DESCRIPTIONS = {

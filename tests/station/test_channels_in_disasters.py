@@ -176,9 +176,6 @@ def test_repeated_decisions_pass_the_gate_and_keep_a_later_policy(clientless_lin
         assert line.client.get_channel(name).policy == "manual"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a recovered cluster does not wait for its backup"
-)
 def test_stable_stays_until_a_lost_policy_is_repeated(clientless_line, tmp_path):
     line, name = clientless_line, clientless_line.part_type
     with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
@@ -192,8 +189,64 @@ def test_stable_stays_until_a_lost_policy_is_repeated(clientless_line, tmp_path)
         recover_snapshot(cluster, tmp_path / "snapshot")
         line.client = cluster.create_client()
         unvalidated = line.publish_vectors(create_defect(line))
+        wait_until(lambda: "stable_behind" in list_problem_kinds(line))
         run_backup_command(line, cluster, "restore", "--decisions-only")
-        assert line.client.get_channel(name).version < unvalidated
+        channel = line.client.get_channel(name)
+        assert channel.version < unvalidated
+        assert (channel.policy, channel.is_suspended) == ("manual", False)
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_recovery_of_an_unprotected_part_type_stops_no_line(
+    clientless_line, tmp_path, has_backup
+):
+    line, name = clientless_line, clientless_line.part_type
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type(1000)
+        line.publish_vectors(line.sample_patches(300))
+        part = line.export_bank()[:20]
+        if has_backup:
+            run_backup_command(line, cluster, "backup")
+        take_snapshot(cluster, tmp_path / "snapshot")
+        lost_version = line.publish_vectors(line.sample_patches(10))
+        with open_calibrated_station(line, client=cluster.create_client()) as station:
+            wait_for_pass(station, part, lost_version)
+            station.sync_contributions()
+            recover_snapshot(cluster, tmp_path / "snapshot")
+            line.client = cluster.create_client()
+            wait_until(lambda: station.inspect_part(part).outcome == "pass", 120)
+            assert station.inspect_part(part).version > lost_version
+            version = line.publish_vectors(line.sample_patches(10))
+            if has_backup:
+                assert line.client.get_channel(name).version < version
+                run_backup_command(line, cluster, "restore", "--decisions-only")
+            wait_for_pass(station, part, version)
+
+
+@pytest.mark.parametrize("protection", ["manual", "defect"])
+def test_a_station_shows_that_a_restore_has_lost_a_protection(
+    clientless_line, clusters, protection
+):
+    line, name, defect = clientless_line, clientless_line.part_type, create_defect(clientless_line)
+    clusters.run_command("backup", "backup")
+    if protection == "manual":
+        line.client.set_promotion_policy(name, "manual")
+    else:
+        for label, part in ("good", line.sample_patches(20)), ("defective", defect):
+            line.client.add_evaluation_part(name, part, part_id=label, label=label)
+    clusters.sync_station(patches=defect)
+
+    clusters.restore_backup("backup")
+    stable = wait_for_gate(line, line.get_head().version).version
+    (receipt,) = clusters.sync_station()
+    wait_until(lambda: "stable_behind" in list_problem_kinds(line))
+    with pytest.raises(subprocess.CalledProcessError):  # The backup lacks it too.
+        clusters.run_command("restore", "backup", "--decisions-only")
+    assert line.client.get_channel(name).version == stable
+    channel = line.client.set_promotion_policy(name, "auto")
+    assert channel.version >= line.client.wait_until_published(receipt)
+    assert not channel.is_suspended
 
 
 @BOTH_PATHS

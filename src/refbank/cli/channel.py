@@ -42,7 +42,7 @@ def _print_channel(channel: Channel, as_json: bool) -> None:
     print_fields(
         {
             "Part type": channel.part_type,
-            "Policy": channel.policy,
+            "Policy": channel.policy + ", suspended until it is set again" * channel.is_suspended,
             "Stable": channel.version,
             "Latest": channel.head_version,
             "Promoted": format_time(channel.promoted_at),

@@ -216,7 +216,9 @@ def recover_metadata(
         print(
             "\nContributions, retractions and revocations that only those nodes held are missing, "
             "and cannot be listed. So are those that a disk lost by going back to a snapshot. This "
-            f"can affect the part types {', '.join(report.incomplete_part_types)}."
+            f"can affect the part types {', '.join(report.incomplete_part_types)}. Their lines "
+            "inspect on the recovered bank, and stable waits for `refbank restore BACKUP "
+            "--decisions-only` or `refbank channel policy`."
         )
     if marked_ids:
         print(f"\nMarked as stale: {', '.join(marked_ids)}.")

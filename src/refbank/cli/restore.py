@@ -51,7 +51,7 @@ from refbank.protocol.credentials import (
 )
 from refbank.protocol.identity import ClusterIdentity, classify_cluster, describe_foreign_cluster
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.messages import Credential, Tombstone
+from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import get_part_type_name, infer_ends_credentials
 from refbank.protocol.records import LedgerRecord, apply_records
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -201,7 +201,10 @@ def _add_removals(client: Client, entries: Sequence[BackupEntry]) -> None:
 def _repeat_policy(client: Client, directory: Path, entry: BackupEntry) -> None:
     """A change that the backup lacks is a later one. Revisions of two histories do not compare."""
     name, stored = entry.part_type.name, entry.channel
-    if stored.policy_revision:
+    if (
+        stored.policy_revision
+        and stored.policy != client.get_channel(name, raises_floor=False).policy
+    ):
         stored_ids = {record.record_id for record in read_all_records(directory, entry)}
         changes = client.list_audit_entries(name, action="promotion_policy")
         if stored_ids.issuperset(change.entry_id for change in changes):
@@ -223,12 +226,26 @@ def _repeat_promotion(client: Client, entry: BackupEntry) -> None:
                 )
 
 
+async def _resume_promotions(
+    config: ClientConfig, part_types: Sequence[PartType], entries: Sequence[BackupEntry]
+) -> list[str]:
+    """Return the names of the part types of which a station knows later decisions."""
+    revisions = {e.part_type.name: e.channel.protection_revision for e in entries}
+    async with open_restore_client(config) as restore:
+        channels = [
+            await restore.resume_promotions(item.name, revisions.get(item.name, 0))
+            for item in part_types
+        ]
+    return [channel.part_type for channel in channels if channel.is_suspended]
+
+
 def _restore_decisions(client: Client, directory: Path, config: Path, index: BackupIndex) -> None:
     """Repeat the backup's decisions on a running cluster. No part type is created or deleted."""
     identity = client.fetch_cluster_identity()
     if index.cluster and classify_cluster(index.cluster, identity) == "foreign":
         raise ConflictError(f"this is {describe_foreign_cluster(index.cluster, identity)}")
-    current_ids = {item.part_type_id for item in client.list_part_types(from_quorum=True)}
+    part_types = client.list_part_types(from_quorum=True)
+    current_ids = {item.part_type_id for item in part_types}
     revoked = [c for c in _select_credentials(index, identity, config, True, ()) if c.revoked]
     tombstones = [item for item in index.tombstones if item.part_type_id not in current_ids]
     run_coroutine(_restore_records(read_config_file(config, ClientConfig), revoked, tombstones))
@@ -257,6 +274,13 @@ def _restore_decisions(client: Client, directory: Path, config: Path, index: Bac
         _repeat_promotion(client, entry)
         if entry.channel.policy == "auto":
             _repeat_policy(client, directory, entry)
+    remaining_steps += (
+        f"a station knows a later policy or protected defect of {name} than the backup has, so "
+        f"repeat it, and run `refbank channel policy {name} auto` or `manual`"
+        for name in run_coroutine(
+            _resume_promotions(read_config_file(config, ClientConfig), part_types, entries)
+        )
+    )
     if remaining_steps:
         raise ConflictError(f"the other decisions are restored; {'; '.join(remaining_steps)}")
 

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
-from refbank.protocol.channels import ChannelState
+from refbank.protocol.channels import Channel, ChannelState
 from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.identity import Ancestor, ClusterIdentity
@@ -107,6 +107,13 @@ class RestoreClient:
     async def restore_head(self, part_type: str, digest: str, channel: ChannelState) -> None:
         path = format_path(part_type, "restore", "head", validate_digest(digest))
         await self._request("PUT", path, int, _COMMIT_TIMEOUT_SECONDS, message=channel)
+
+    async def resume_promotions(self, part_type: str, protection_revision: int) -> Channel:
+        """End a suspension, unless a station has presented a later `protection_revision`."""
+        path = format_path(part_type, "restore", "protection-revision")
+        return await self._request(
+            "PUT", path, Channel, DEFAULT_TIMEOUT_SECONDS, message=protection_revision
+        )
 
 
 @contextlib.asynccontextmanager

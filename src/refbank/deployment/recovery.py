@@ -26,6 +26,7 @@ from refbank.errors import (
     RefbankError,
     UnavailableError,
 )
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member
@@ -34,10 +35,13 @@ from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
+from refbank.server.channels.suspensions import begin_epoch, recover_state
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
+from refbank.server.cluster.backups import decode_backup_state
 from refbank.server.cluster.catalog import (
     CATALOG_FILE_NAME,
+    FEATURE_LEVEL_0_6,
     MIN_FEATURE_LEVEL,
     Catalog,
     CatalogUpdate,
@@ -361,6 +365,24 @@ class _Recovery:
             keys.CATALOG_CHANGED: b"1",
         }
 
+    def _create_channel_values(
+        self, epoch: int, incomplete_names: Collection[str], old_records: Mapping[str, Record]
+    ) -> dict[str, bytes]:
+        """Suspend the promotions of the part types whose last decisions may be lost."""
+        values, backups = {}, decode_backup_state(old_records)
+        for name in self._catalog.part_types:
+            state = self._catalog.channels.get(name, ChannelState())
+            if (head := self._catalog.heads.get(name)) is not None:
+                head = msgspec.structs.replace(head, next_version=epoch)
+            if name in incomplete_names and self._catalog.feature_level >= FEATURE_LEVEL_0_6:
+                has_backup = backups.has_backup or backups.is_restored
+                state = recover_state(state, head, has_backup=has_backup)
+            else:
+                state = begin_epoch(state, head, is_suspended=False)
+            if state != ChannelState():
+                values[keys.CHANNELS + name] = msgspec.json.encode(state)
+        return values
+
     async def recover(
         self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
     ) -> RecoveryReport:
@@ -398,6 +420,7 @@ class _Recovery:
             **{k: r.value for k, r in old_records.items() if k.startswith(kept_prefixes)},
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
+            **self._create_channel_values(epoch, {*tails.incomplete_part_types}, old_records),
         }
         result = await self._store.build_store(epoch, values)
 

@@ -63,6 +63,14 @@ class GateResult(msgspec.Struct, frozen=True, kw_only=True):
     defects: tuple[BlockingDefect, ...]  # Only the first ones name their contributions.
 
 
+class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Keeps `stable` behind while a restore or a recovery may have lost what protected it."""
+
+    first_version: int  # that publishes the surviving bank again, and so may become `stable`
+    lost_revision: int = 0  # the highest lost `protection_revision` that a station has presented
+    awaits_station: bool = False  # A station's head that shows no lost protection ends it.
+
+
 class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """What the catalog and a backup store about a part type's `stable`."""
 
@@ -77,6 +85,13 @@ class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     presented_version: int = 0
     gate_revision: int = 0  # rises with each change to the registered defects
     policy_revision: int = 0  # rises with each change to `policy`
+    known_revision: int = 0  # The earlier epochs' protections up to this revision are not lost.
+    suspension: Suspension | None = None  # only under `auto`
+
+    @property
+    def protection_revision(self) -> int:
+        """It rises with each change to the policy or to the protected defects."""
+        return self.policy_revision + self.gate_revision
 
     def list_pointers(self) -> list[VersionPointer]:
         """Return the versions whose blobs the nodes retain."""
@@ -97,6 +112,7 @@ class Channel(msgspec.Struct, frozen=True, kw_only=True):
     promoted_by: str | None = None  # None for an automatic promotion
     reason: str | None = None
     block: GateBlock | None = None
+    is_suspended: bool = False  # after a restore or a recovery, until the policy is set again
     is_backed_up: bool | None = None  # in the reply to a change, once the cluster has had a backup
 
 
@@ -109,7 +125,7 @@ class PolicyRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 class PromotionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     version: _Version
     reason: _Reason
-    # None: only under `auto`, where nothing but the gate keeps `stable` behind.
+    # None: only under `auto`, while nothing but the gate keeps `stable` behind.
     override_gate: bool | None = None
 
 

@@ -44,6 +44,7 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     # None whenever `epoch` is. See removed_rows.py.
     removal_revision: int | None = None
     stable: VersionPointer | None = None  # None while that channel is the head
+    protection_revision: int = 0  # as in ChannelState; 0 while `stable` moves with each commit
 
     def get_pointer(self, channel: ChannelName) -> VersionPointer:
         return select_pointer(VersionPointer(self.version, self.digest), self.stable, channel)

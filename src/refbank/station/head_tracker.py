@@ -73,6 +73,7 @@ def add_head(
         for head in heads
         if read_statement(head).digest not in (statement.digest, previous_digest)
         or read_statement(head).get_pointer("stable").version > stable_version
+        or get_head_epoch(read_statement(head)) != get_head_epoch(statement)
     ]
     if len(kept) >= _MAX_HEAD_COUNT:
         del kept[len(kept) // 2]

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import itertools
 import time
+from typing import Annotated, Any
 
 import msgspec
 from aiohttp import web
@@ -12,7 +13,7 @@ from aiohttp import web
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
-from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
+from refbank.protocol.limits import MAX_SEQUENCE, UPLOAD_PAGE_BYTES, validate_digest, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.scores import Version
 from refbank.server.api.requests import (
@@ -23,6 +24,7 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
 from refbank.server.archive.archive import Archive
+from refbank.server.channels.suspensions import begin_epoch
 from refbank.server.cluster import administration, keys
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
@@ -36,6 +38,8 @@ from refbank.server.node import Node
 _REPLICATION_BATCH_SIZE = 2000
 # Each response header lists the ancestors, and HTTP clients limit a header to 8 KB.
 _MAX_ANCESTOR_COUNT = 32
+
+_Revision: Any = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 
 
 class NumberingQuery(msgspec.Struct, frozen=True):
@@ -61,6 +65,7 @@ class RestoreApi:
             Endpoint("POST", path + "/joined-blobs", self.join_blobs, roles, "group"),
             Endpoint("PUT", path + "/packs/{digest}", self.restore_pack, roles, "group"),
             Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
+            Endpoint("PUT", path + "/protection-revision", self.resume_promotions, roles, "group"),
         ]
 
     async def begin_restore(self, request: web.Request) -> web.Response:
@@ -185,6 +190,7 @@ class RestoreApi:
             if not version == stable.version <= head.version:
                 raise InvalidInputError(f"stable={stable} is no ancestor of version={head.version}")
         state = msgspec.structs.replace(state, stable=stable, candidate=None, block=None)
+        state = begin_epoch(state, head, is_suspended=False)
         return {keys.CHANNELS + archive.name: msgspec.json.encode(state)}
 
     async def restore_head(self, request: web.Request) -> web.Response:
@@ -226,3 +232,10 @@ class RestoreApi:
         if name in self._node.catalog.channels:
             await self._node.channels.rerun_gate(name)
         return create_json_response(manifest.version)
+
+    async def resume_promotions(self, request: web.Request) -> web.Response:
+        """The caller has repeated the decisions of a backup with that `protection_revision`."""
+        revision = await read_message(request, _Revision)
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        snapshot = await self._node.channels.resume_promotions(archive, revision)
+        return create_json_response(snapshot.create_channel("stable"))

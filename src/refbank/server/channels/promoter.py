@@ -46,12 +46,12 @@ class Promoter:
         self._presented_names: set[str] = set()
 
     def _get_gate_inputs(self, name: str) -> object:
-        """The signed head names both channels' versions and the last removal."""
+        """The signed head names both channels' versions, the last removal and protection."""
         state = self._catalog.channels.get(name)
         if state is None or state.policy == "manual":
             return None
-        revisions = state.gate_revision, state.policy_revision, len(self._catalog.revoked_ids)
-        return self._catalog.get_signed_head(name), revisions
+        rules = state.suspension, state.presented_version, len(self._catalog.revoked_ids)
+        return self._catalog.get_signed_head(name), rules
 
     def _is_responsible(self, name: str) -> bool:
         group = self._catalog.list_group(self._peers.member.group)
@@ -119,6 +119,13 @@ class Promoter:
                 f"{prefix}, on which {describe_defects(state.block)}. Retract those contributions. "
                 "If they are right, dismiss the defects, or run `refbank channel promote` with "
                 "--override-gate."
+            )
+        if state.suspension is not None and lag.judged_inputs == self._get_gate_inputs(name):
+            cause = "A station shows that the cluster has" if state.suspension.lost_revision else ""
+            return (
+                f"{prefix}. {cause or 'A recovery may have'} lost the policy manual or a protected "
+                "defect. Run `refbank restore BACKUP --decisions-only`, or repeat those decisions "
+                f"and run `refbank channel policy {name} auto` or `manual`."
             )
         if time.monotonic() - lag.since > scale_timer(_MAX_UNEXPLAINED_SECONDS):
             return f"{prefix}. The gate has no result: {lag.error or 'it is still running'}."

@@ -23,6 +23,8 @@ from refbank.protocol.channels import (
     describe_defects,
 )
 from refbank.protocol.heads import HeadStatement
+from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member
 from refbank.protocol.records import LedgerRecord, create_audit_record
@@ -35,7 +37,8 @@ from refbank.server.channels.store import (
     read_snapshot,
     write_state,
 )
-from refbank.server.cluster.catalog import Catalog
+from refbank.server.channels.suspensions import apply_presented_revision, apply_repeated_revision
+from refbank.server.cluster.catalog import Catalog, Head, decode_head
 from refbank.server.concurrency import start_background_task
 from refbank.server.scoring.placement import Placement
 
@@ -73,8 +76,8 @@ def _create_block(previous: GateBlock | None, defects: Sequence[BlockingDefect])
 def _is_judgment_current(judged: ChannelSnapshot, current: ChannelSnapshot) -> bool:
     """Return whether nothing but the head and the candidate has changed."""
     old, new = judged.state, current.state
-    has_same_rules = (old.gate_revision, old.policy) == (new.gate_revision, new.policy)
-    return has_same_rules and new.stable is not None and judged.stable == current.stable
+    old_rules, new_rules = ((s.gate_revision, s.policy, s.suspension) for s in (old, new))
+    return old_rules == new_rules and new.stable is not None and judged.stable == current.stable
 
 
 class Promotions:
@@ -99,9 +102,12 @@ class Promotions:
         self, archive: Archive, snapshot: ChannelSnapshot, state: ChannelState
     ) -> ChannelState:
         """Return `state` with `stable` on the head if nothing can keep it back, else fixed."""
-        if state.policy == "auto" and not await self._gate.has_registrations(archive):
+        is_automatic = state.policy == "auto" and state.suspension is None
+        if is_automatic and not await self._gate.has_registrations(archive):
             return ChannelState(
-                gate_revision=state.gate_revision, policy_revision=state.policy_revision
+                gate_revision=state.gate_revision,
+                policy_revision=state.policy_revision,
+                known_revision=state.known_revision,
             )
         block = state.block if state.policy == "auto" else None
         return msgspec.structs.replace(state, stable=snapshot.stable, block=block)
@@ -192,16 +198,38 @@ class Promotions:
             state = msgspec.structs.replace(snapshot.state, stable=pointer, candidate=None)
             await write_state(archive, snapshot, state)
 
-    async def _follow_head(self, archive: Archive, snapshot: ChannelSnapshot) -> bool:
-        """Move `stable` to the head, or record why not. Return False if the state has changed."""
+    async def _select_candidate(
+        self, archive: Archive, snapshot: ChannelSnapshot
+    ) -> Manifest | None:
+        """Return the version that the gate may promote under `auto`.
+
+        During a suspension that is only the first version, so that stations whose `stable` was
+        lost inspect again. If it adds contributions, a station must have had them as `stable`:
+        they were acknowledged before every lost version.
+        """
+        head, state = await archive.find_manifest(snapshot.head.version), snapshot.state
+        if state.suspension is None:
+            return head
+        first_version = state.suspension.first_version
+        if not snapshot.stable.version < first_version <= head.version:
+            return None
+        (first, *_) = archive.store.history.list_versions(first_version - 1)
+        stable = await archive.find_manifest(snapshot.stable.version)
+        candidate = await archive.find_manifest(first.version)
+        is_same_bank = candidate.contribution_count == stable.contribution_count
+        return candidate if is_same_bank or state.presented_version else None
+
+    async def _move_automatically(
+        self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest
+    ) -> bool:
+        """Promote `candidate`, or record why not. Return False if the state has changed."""
         write = functools.partial(
             write_state, archive, snapshot, recipients=self._list_recipients(archive)
         )
         if (state := await self._apply_policy(archive, snapshot, snapshot.state)).stable is None:
             return await write(state)
-        head = await archive.find_manifest(snapshot.head.version)
-        if not (defects := await self._find_blocking_defects(archive, snapshot, head)):
-            return await self._move_stable(archive, snapshot, head)
+        if not (defects := await self._find_blocking_defects(archive, snapshot, candidate)):
+            return await self._move_stable(archive, snapshot, candidate)
         state = msgspec.structs.replace(state, block=_create_block(state.block, defects))
         return state == snapshot.state or await write(state)
 
@@ -210,28 +238,43 @@ class Promotions:
         archive = await self._archives.open_archive(name)
         while (snapshot := await read_snapshot(archive.coordinator, name)).stable != snapshot.head:
             is_auto = runs_gate and snapshot.state.policy == "auto"
-            needs_shards = not is_auto or await self._gate.has_registrations(archive)
+            candidate = await self._select_candidate(archive, snapshot) if is_auto else None
+            needs_shards = candidate is None or await self._gate.has_registrations(archive)
             if needs_shards and await has_lost_shards(archive, snapshot.stable):
                 await self._restore_shards(archive, snapshot)
-            elif not is_auto or await self._follow_head(archive, snapshot):
+            elif not candidate or await self._move_automatically(archive, snapshot, candidate):
                 return
 
+    def _apply_presented_head(
+        self, state: ChannelState, head: Head | None, statement: HeadStatement
+    ) -> ChannelState:
+        is_own = get_cluster_id(statement.cluster) == get_cluster_id(self._catalog.identity)
+        is_earlier = self._catalog.epoch and not (is_own and statement.epoch == self._catalog.epoch)
+        revision = statement.protection_revision if is_earlier else 0
+        state = apply_presented_revision(state, head, revision)
+        version = statement.get_pointer("stable").version
+        if state.stable and version > max(state.stable.version, state.presented_version):
+            return msgspec.structs.replace(state, presented_version=version)
+        return state
+
     async def record_presented_head(self, statement: HeadStatement) -> None:
-        """Remember a promotion that a station has seen, if a restore or a recovery has lost it."""
-        name, version = statement.part_type.name, statement.get_pointer("stable").version
-
-        def is_lost(state: ChannelState | None) -> bool:
-            if state is None or state.stable is None:
-                return False
-            return version > max(state.stable.version, state.presented_version)
-
-        if is_lost(self._catalog.channels.get(name)):
-            archive = await self._archives.open_archive(name)
-            while archive.part_type_id == statement.part_type.part_type_id and is_lost(
-                (snapshot := await read_snapshot(archive.coordinator, name)).state
-            ):
-                state = msgspec.structs.replace(snapshot.state, presented_version=version)
-                await write_state(archive, snapshot, state)
+        """Remember the promotion and the protection that a station has seen, if they are lost."""
+        name, catalog = statement.part_type.name, self._catalog
+        state = catalog.channels.get(name, ChannelState())
+        if catalog.names_by_id.get(statement.part_type.part_type_id) != name or (
+            self._apply_presented_head(state, catalog.heads.get(name), statement) == state
+        ):
+            return
+        archive = await self._archives.open_archive(name)
+        while archive.part_type_id == statement.part_type.part_type_id:
+            snapshot = await read_snapshot(archive.coordinator, name)
+            head = decode_head(snapshot.result.records, name)
+            state = self._apply_presented_head(snapshot.state, head, statement)
+            if state == snapshot.state:
+                return
+            if snapshot.state.suspension and not state.suspension:
+                state = await self._apply_policy(archive, snapshot, state)
+            await write_state(archive, snapshot, state, recipients=self._list_recipients(archive))
 
     # Decisions
 
@@ -240,7 +283,7 @@ class Promotions:
     ) -> ChannelSnapshot:
         while True:
             snapshot = await read_snapshot(archive.coordinator, archive.name)
-            if snapshot.state.policy == request.policy:
+            if snapshot.state.policy == request.policy and snapshot.state.suspension is None:
                 await confirm_state(archive)
                 return snapshot
             revision = snapshot.state.policy_revision
@@ -250,7 +293,9 @@ class Promotions:
                     f"policy_revision={request.policy_revision}"
                 )
             state = msgspec.structs.replace(
-                snapshot.state, policy=request.policy, policy_revision=revision + 1
+                apply_repeated_revision(snapshot.state, MAX_SEQUENCE),
+                policy=request.policy,
+                policy_revision=revision + 1,
             )
             record = create_audit_record(
                 "promotion_policy",
@@ -260,6 +305,15 @@ class Promotions:
             )
             state = await self._apply_policy(archive, snapshot, state)
             await write_state(archive, snapshot, state, record=record)
+
+    async def resume_promotions(self, archive: Archive, revision: int) -> ChannelSnapshot:
+        """Call it once the decisions of a backup with that `protection_revision` are repeated."""
+        while True:
+            snapshot = await read_snapshot(archive.coordinator, archive.name)
+            if (state := apply_repeated_revision(snapshot.state, revision)) == snapshot.state:
+                return snapshot
+            state = await self._apply_policy(archive, snapshot, state)
+            await write_state(archive, snapshot, state, recipients=self._list_recipients(archive))
 
     async def _check_gate(
         self, archive: Archive, snapshot: ChannelSnapshot, manifest: Manifest, *, overrides: bool
@@ -291,7 +345,7 @@ class Promotions:
                 return snapshot
             overrides = request.override_gate
             if overrides is None:
-                overrides = snapshot.state.policy == "auto"
+                overrides = snapshot.state.policy == "auto" and not snapshot.state.suspension
             remark = await self._check_gate(archive, snapshot, manifest, overrides=overrides)
             record = create_audit_record(
                 "promotion",

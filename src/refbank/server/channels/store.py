@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from refbank.protocol.backups import DATA_KIND, Decision
 from refbank.protocol.channels import NO_VERSION, Channel, ChannelName, ChannelState, VersionPointer
 from refbank.protocol.messages import Member
 from refbank.protocol.records import LedgerRecord
@@ -21,6 +22,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import decode_channel_state, decode_head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger.records import encode_record_puts
 from refbank.storage.metadata import TransactionResult
@@ -51,6 +53,7 @@ class ChannelSnapshot:
             head_version=self.head.version,
             policy=state.policy,
             policy_revision=state.policy_revision,
+            is_suspended=state.suspension is not None,
             **{field: getattr(state, field) for field in details},
         )
 
@@ -78,6 +81,17 @@ async def read_snapshot(coordinator: Coordinator, name: str) -> ChannelSnapshot:
     return ChannelSnapshot(name, head.pointer if head else NO_VERSION, state, result)
 
 
+def _create_gate_decision(name: str) -> Decision:
+    return Decision(
+        kind=DATA_KIND,
+        subject=name,
+        decision_id="gate-revision",
+        description="a change of the protected defects",
+        author="",
+        created_at=time.time(),
+    )
+
+
 async def write_state(
     archive: Archive,
     snapshot: ChannelSnapshot,
@@ -94,9 +108,13 @@ async def write_state(
     if requires_head or snapshot.state.stable is None or snapshot.head == NO_VERSION:
         checked_keys.append(keys.HEADS + name)
     puts = {keys.CHANNELS + name: msgspec.json.encode(state)}
+    if record is not None:
+        puts |= encode_record_puts(name, record)
+    elif state.gate_revision != snapshot.state.gate_revision:  # A follower must copy the revision.
+        puts |= encode_pending_decision(_create_gate_decision(name))
     result = await archive.coordinator.write_catalog(
         {key: snapshot.result.get_revision(key) for key in checked_keys},
-        puts | (encode_record_puts(name, record) if record else {}),
+        puts,
         recipients=recipients,
     )
     if result.succeeded and record is not None:

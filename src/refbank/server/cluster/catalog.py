@@ -305,7 +305,15 @@ class Catalog:
     def count_served_banks(self, name: str) -> int:
         """A `stable` that only waits for the gate shares the head's memory."""
         state = self.channels.get(name)
-        return 2 if state and (state.policy == "manual" or state.block) else 1
+        is_suspended = state and state.suspension and self.get_separate_stable(name)
+        return 2 if state and (state.policy == "manual" or state.block or is_suspended) else 1
+
+    def awaits_first_version(self, name: str) -> bool:
+        """Return whether an upload would enter the version that a suspension lets be promoted."""
+        state, head = self.channels.get(name), self.heads.get(name)
+        if state is None or state.suspension is None or head is None:
+            return False
+        return not state.suspension.awaits_station and head.version < state.suspension.first_version
 
     def get_channel_pointer(self, name: str, channel: ChannelName) -> VersionPointer:
         head = self.heads[name].pointer if name in self.heads else NO_VERSION
@@ -397,6 +405,7 @@ class Catalog:
         version, digest = (head.version, head.digest) if head else (0, "")
         is_upgraded = self.feature_level >= FEATURE_LEVEL_0_6
         marker = self._records.get(keys.REMOVAL_MARKERS + part_type.name)
+        channel = self.channels.get(part_type.name)
         return HeadStatement(
             cluster=self.identity,
             part_type=part_type,
@@ -408,6 +417,7 @@ class Catalog:
             earlier_epochs=self._epoch_lineage[:-1],
             removal_revision=(marker.revision if marker else 0) if is_upgraded else None,
             stable=self.get_separate_stable(part_type.name),
+            protection_revision=channel.protection_revision if channel and channel.stable else 0,
         )
 
     def _sign_head(self, key: SigningKey, name: str) -> SignedHead:

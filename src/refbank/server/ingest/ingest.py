@@ -334,6 +334,11 @@ class Ingest(Ledger):
                     f"part_type={self._name!r} is merging a slow retraction or withdrawal; "
                     "retry later"
                 )
+            if self._coordinator.catalog.awaits_first_version(self._name):
+                raise OverloadedError(
+                    f"part_type={self._name!r} first publishes the bank that a restore or a "
+                    "recovery has kept; retry shortly"
+                )
             if blob is None:
                 await self._backlog.admit_upload(
                     archive,

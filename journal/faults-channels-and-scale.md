@@ -35,7 +35,8 @@ then rightly stayed on that `stable`. The fault now waits for the collection. Wi
 after the run's first fault and with the same seed.
 
 The snapshot fault then passed in a run of its own. There, `kill@follower-after-decisions` reached no
-failpoint: the campaign lists every `follower-` and `backup-` failpoint, but runs no follower. That is open.
+failpoint: the campaign lists every `follower-` and `backup-` failpoint, but ran no follower. Those faults now
+run one, and check its backup. `recovery-between-stores` had the same error, and now has a fault of its own.
 
 That workload has no reverts, few records and three part types. So a separate script, with checks of its
 own, recorded 24 concurrent uploaders, retractions, uploads that cover a protected defect, promotions,

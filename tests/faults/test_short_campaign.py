@@ -71,6 +71,7 @@ class TestNodeCrashes:
 class TestPacking:
     def test_promises_hold(self, tmp_path):
         fault_names = ["kill@pack-before-install", "kill@pack-during-deletion", "damage_packs"]
+        fault_names.append("kill@follower-after-decisions")
         assert_promises_hold(tmp_path, RunOptions(seed=23, node_count=3), fault_names)
 
 

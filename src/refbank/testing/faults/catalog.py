@@ -156,6 +156,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
         ([review_faults.break_camera], True),
         ([snapshot_faults.restore_snapshots_of_all_nodes, pack_faults.damage_packs], is_current),
         ([snapshot_faults.restore_snapshots_with_pending_writes], is_current),
+        ([snapshot_faults.kill_recovery_between_stores], is_current and has_etcd),
         ([membership_faults.restore_disk_of_earlier_membership], is_current),
         (_OPERATOR_FAULTS, is_current),
         (_DIVIDED_MERGE_FAULTS, is_current),
@@ -177,7 +178,8 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     faults |= channel_faults.list_faults_under_stable(faults) if is_current else {}
     faults |= slow_faults.list_slow_faults(options)
     for failpoint in list_failpoints():
-        if (has_etcd or not failpoint.is_in_rejoin) and (is_current or not failpoint.is_in_packing):
+        is_new = failpoint.is_in_packing or failpoint.is_in_follower
+        if (has_etcd or not failpoint.is_in_rejoin) and (is_current or not is_new):
             for action in ("kill", "stop"):
                 fault = functools.partial(interrupt_at_failpoint, failpoint, action)
                 faults[f"{action}@{failpoint.name}"] = fault

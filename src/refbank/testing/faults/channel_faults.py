@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 from refbank.errors import RefbankError
+from refbank.protocol.channels import PromotionPolicy
 from refbank.storage.blobs import BlobStore
 from refbank.testing.directories import find_part_type_directory
 from refbank.testing.faults import audit, targets
@@ -78,12 +79,18 @@ def _allow_stable_lag(testbed: FaultTestbed) -> Iterator[None]:
 
 @contextlib.contextmanager
 def _use_manual_policy(testbed: FaultTestbed) -> Iterator[None]:
+    def set_policy(policy: PromotionPolicy) -> None:
+        for part_type in SUMMARY_PART_TYPES:
+            testbed.client.set_promotion_policy(part_type.name, policy, timeout_seconds=TIMEOUT)
+
     with _allow_stable_lag(testbed):
-        for part_type in SUMMARY_PART_TYPES:
-            testbed.client.set_promotion_policy(part_type.name, "manual", timeout_seconds=TIMEOUT)
-        yield
-        for part_type in SUMMARY_PART_TYPES:
-            testbed.client.set_promotion_policy(part_type.name, "auto", timeout_seconds=TIMEOUT)
+        set_policy("manual")
+        try:
+            yield
+        except targets.FailpointNotReachedError:  # Only after this error does the run continue.
+            set_policy("auto")
+            raise
+        set_policy("auto")
 
 
 def _expect_stable(line: LinePc) -> None:

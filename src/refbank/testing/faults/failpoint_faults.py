@@ -13,13 +13,22 @@ from typing import Literal
 
 import refbank
 from refbank.testing.faults import audit, targets
+from refbank.testing.faults.backup_faults import interrupt_follower
+from refbank.testing.faults.channel_faults import PROMOTION_FAILPOINTS
 from refbank.testing.faults.disk_faults import restart_with_empty_disks
 from refbank.testing.faults.divided_merge_faults import SUBTASK_FAILPOINT
+from refbank.testing.faults.snapshot_faults import RECOVERY_FAILPOINT
 from refbank.testing.faults.testbed import FaultTestbed
 
 _CALL_PATTERN = re.compile(r'trigger_failpoint\("([\w-]+)"\)')
-# No plant reaches these, so the faults of a line PC arm them, as they do those of a promotion.
-_LINE_FAILPOINTS = {"replica-after-codes", "replica-after-discard"}
+# The workload does not reach these, so other faults arm them. The first two need a line PC.
+_EXCLUDED_NAMES = {
+    "replica-after-codes",
+    "replica-after-discard",
+    *PROMOTION_FAILPOINTS,
+    RECOVERY_FAILPOINT,
+    SUBTASK_FAILPOINT,
+}
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +42,10 @@ class Failpoint:
         return self.name.startswith(("rejoin-", "admission-"))
 
     @property
+    def is_in_follower(self) -> bool:
+        return self.name.startswith(("backup-", "follower-"))
+
+    @property
     def is_in_packing(self) -> bool:
         return self.name.startswith("pack-")
 
@@ -43,7 +56,7 @@ def list_failpoints() -> list[Failpoint]:
         Failpoint(name)
         for path in sorted(package_directory.rglob("*.py"))
         for name in _CALL_PATTERN.findall(path.read_text())
-        if name not in {*_LINE_FAILPOINTS, SUBTASK_FAILPOINT} and not name.startswith("promotion-")
+        if name not in _EXCLUDED_NAMES
     ]
 
 
@@ -51,6 +64,9 @@ def interrupt_at_failpoint(
     failpoint: Failpoint, action: Literal["kill", "stop"], testbed: FaultTestbed
 ) -> None:
     """Only the process at the failpoint is hit: a node's etcd member and workers keep running."""
+    if failpoint.is_in_follower:
+        interrupt_follower(failpoint.name, action, testbed)
+        return
     armed_path = testbed.failpoint_directory / f"{failpoint.name}.{action}"
     armed_path.touch()
     if failpoint.is_in_rejoin:

@@ -11,7 +11,6 @@ import time
 from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
 import numpy as np
 from blake3 import blake3
 
@@ -129,10 +128,7 @@ def insert_foreign_disk(testbed: FaultTestbed) -> None:
 
 def _run_command(testbed: FaultTestbed, *arguments: str | Path) -> None:
     """Run a command of `refbank` against the current members."""
-    config_path = testbed.cluster.client_config_path.with_name("restore-client.toml")
-    config = msgspec.toml.decode(testbed.cluster.client_config_path.read_bytes())
-    config["endpoints"] = [testbed.cluster.endpoints[index] for index in testbed.nodes]
-    config_path.write_bytes(msgspec.toml.encode(config))
+    config_path = testbed.write_client_config()
     command = [sys.executable, "-m", "refbank", *arguments, "--config", config_path]
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode != 0:

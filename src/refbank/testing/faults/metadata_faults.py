@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -75,11 +76,20 @@ def _expect_refusal(testbed: FaultTestbed, indices: Sequence[int]) -> None:
     testbed.kill_nodes(indices)
 
 
-def run_recovery(testbed: FaultTestbed, index: int) -> RecoveryReport:
+def run_recovery(
+    testbed: FaultTestbed, index: int, failpoint_name: str | None = None
+) -> RecoveryReport:
+    """With `failpoint_name`, a first run of the command dies there."""
     command = [sys.executable, "-m", "refbank", "cluster", "recover", "--yes", "--json"]
-    result = subprocess.run(
-        [*command, "--config", str(testbed.cluster.get_config_path(index))], capture_output=True
-    )
+    command += ["--config", str(testbed.cluster.get_config_path(index))]
+    if failpoint_name is not None:
+        (armed_path := testbed.failpoint_directory / f"{failpoint_name}.kill").touch()
+        subprocess.run(command, capture_output=True, env=os.environ | testbed.environment)
+        with contextlib.suppress(FileNotFoundError):
+            armed_path.unlink()
+            raise audit.PromiseError("recovery", f"the command did not reach {failpoint_name}")
+        targets.wait_until_triggered(armed_path)
+    result = subprocess.run(command, capture_output=True)
     if result.returncode != 0:
         raise audit.PromiseError("recovery", f"the command failed: {result.stderr.decode()}")
     report = msgspec.json.decode(result.stdout, type=RecoveryReport)

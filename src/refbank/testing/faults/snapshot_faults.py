@@ -23,6 +23,7 @@ from refbank.testing.faults.testbed import FaultTestbed
 from refbank.testing.history import events
 from refbank.vectors import Vectors
 
+RECOVERY_FAILPOINT = "recovery-between-stores"
 _TIMEOUT_SECONDS = audit.LIVENESS_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
@@ -179,15 +180,17 @@ def _recover_cluster(
     earlier_versions: dict[str, int],
     versions: dict[str, int],
     started_at: float,
+    failpoint_name: str | None,
 ) -> None:
     """The snapshot has `versions`. It began at `started_at`, after a read of `earlier_versions`."""
     testbed.kill_nodes(testbed.nodes)
-    epoch = run_recovery(testbed, *testbed.choose_nodes(1)).epoch
+    epoch = run_recovery(testbed, testbed.choose_nodes(1)[0], failpoint_name).epoch
     testbed.start_nodes(testbed.nodes)
     audit.wait_until_resolved(
         "P5", lambda: [f"{n} is not published" for n, v in _read_heads(client).items() if v < epoch]
     )
     for name, version in versions.items():
+        client.set_promotion_policy(name, "auto", timeout_seconds=_TIMEOUT_SECONDS)  # the runbook
         restore = events.Restore(
             part_type=name,
             version_before_backup=earlier_versions[name],
@@ -202,7 +205,9 @@ def _recover_cluster(
         plant.directory.write_first_version(epoch)
 
 
-def _restore_all_nodes(testbed: FaultTestbed, *, has_pending_writes: bool) -> None:
+def _restore_all_nodes(
+    testbed: FaultTestbed, *, has_pending_writes: bool, failpoint_name: str | None = None
+) -> None:
     """Each part type has a witness, which keeps running or opens later, on either path.
 
     The plants return after the recovery, with their disks and their lost contributions.
@@ -242,7 +247,9 @@ def _restore_all_nodes(testbed: FaultTestbed, *, has_pending_writes: bool) -> No
             for witness in (witness for witness in witnesses if not witness.keeps_running):
                 witness.open_station()
             _expect_stop(testbed, client, versions)
-            _recover_cluster(testbed, client, earlier_versions, versions, started_at)
+            _recover_cluster(
+                testbed, client, earlier_versions, versions, started_at, failpoint_name
+            )
         testbed.start_plants()
         for receipt in (witness.receipt for witness in witnesses):
             client.wait_until_retracted(
@@ -253,6 +260,10 @@ def _restore_all_nodes(testbed: FaultTestbed, *, has_pending_writes: bool) -> No
 
 def restore_snapshots_of_all_nodes(testbed: FaultTestbed) -> None:
     _restore_all_nodes(testbed, has_pending_writes=False)
+
+
+def kill_recovery_between_stores(testbed: FaultTestbed) -> None:
+    _restore_all_nodes(testbed, has_pending_writes=False, failpoint_name=RECOVERY_FAILPOINT)
 
 
 def restore_snapshots_with_pending_writes(testbed: FaultTestbed) -> None:

@@ -110,7 +110,7 @@ class FaultTestbed:
         self.restores: list[Restore | Recovery] = []
         self.failpoint_directory = directory / "failpoints"
         self.failpoint_directory.mkdir()
-        self._environment = _SINGLE_THREAD_ENVIRONMENT | {
+        self.environment = _SINGLE_THREAD_ENVIRONMENT | {
             FAILPOINT_DIRECTORY_VARIABLE: str(self.failpoint_directory),
             PACK_BLOB_COUNT_VARIABLE: "16",
         }
@@ -125,7 +125,7 @@ class FaultTestbed:
             metadata=options.metadata,
             nodes=[NodeSpec(host=self._add_host(f"node-{index}")) for index in self.voters],
             config_overrides={"scoring_thread_count": 2, "merge_thread_count": 1},
-            environment=lambda index: self._environment | self.node_environments.get(index, {}),
+            environment=lambda index: self.environment | self.node_environments.get(index, {}),
             command_prefix=self._get_node_prefix,
             timer_scale=1.0,
         )
@@ -136,9 +136,9 @@ class FaultTestbed:
         self.connect_client()
 
     def __enter__(self) -> Self:
-        environment = self._environment
+        environment = self.environment
         if self._options.previous_release is not None:
-            self._environment = environment | {"PYTHONPATH": self._options.previous_release}
+            self.environment = environment | {"PYTHONPATH": self._options.previous_release}
         with self._resources as stack:
             stack.enter_context(self.cluster)
             stack.callback(self.kill_plants)
@@ -146,7 +146,7 @@ class FaultTestbed:
             self.start_plants()
             self.expect_serving()
             self._resources = stack.pop_all()
-        self._environment = environment
+        self.environment = environment
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -187,6 +187,14 @@ class FaultTestbed:
             self.history, msgspec.structs.replace(config, endpoints=endpoints, site=site)
         )
 
+    def write_client_config(self) -> Path:
+        """Return a file for `--config` that names the current members."""
+        path = self.cluster.client_config_path.with_name("members-client.toml")
+        config = msgspec.toml.decode(self.cluster.client_config_path.read_bytes())
+        config["endpoints"] = [self.cluster.endpoints[index] for index in self.nodes]
+        path.write_bytes(msgspec.toml.encode(config))
+        return path
+
     def connect_client(self) -> None:
         """Replace `client` with one that knows the current members."""
         self.client = self.create_client(self.nodes)
@@ -198,7 +206,7 @@ class FaultTestbed:
         for plant in self.plants:
             seed_option = f"--seed={self.rng.getrandbits(31)}"
             if not plant.is_running:
-                plant.start_process([*paths, seed_option, *endpoints], self._environment)
+                plant.start_process([*paths, seed_option, *endpoints], self.environment)
 
     def kill_plants(self) -> None:
         for plant in self.plants:

@@ -45,6 +45,13 @@ At first the list itself included them. That was wrong: "never issued again" doe
 valid again". After a restore of an old backup and then of a newer one, the gap's rows are back, but
 the union still named them, so the guard refused every part that needed one, for good.
 
+A removal that no version had applied was in no signed page, so only the stations' lists survived its loss.
+The nodes then proposed those rows as covers, and a station that scores on the cluster refused good parts.
+The first plan was to present the list, and turn its vector IDs back into removals. That is unsafe: a cluster
+that has gone back in time unnoticed issues those IDs again, and would retract other contributions for good.
+The list's statement now carries a signed page of the unpublished removals, which name contributions and
+keep their authors, and a station presents its last eight in each new epoch.
+
 A recovery has the opposite gap. It gives up versions whose vector IDs the cluster then lacks, so no list
 can name their rows. A replica of such a version passed a defect for 26 s after the retraction of its lost
 contribution, until the bank was published again; with a part type that was created again empty, until

@@ -11,6 +11,7 @@ import pytest
 
 from refbank import errors
 from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Retraction, Withdrawal
+from refbank.protocol.signatures import SigningKey
 from refbank.protocol.withdrawals import RowSelection, WithdrawalRequest
 from refbank.replication.removed_row_list import RemovedRowList
 from refbank.search import ExactIndex
@@ -238,7 +239,9 @@ async def test_uploads_are_published_if_applying_all_retractions_fails(nodes, mo
 
 async def test_the_guard_covers_a_slow_bulk_retraction_that_spans_versions(nodes, monkeypatch):
     await publish_after_failed_attempt(nodes[0], monkeypatch, "timeout")
-    statement, ranges = await read_removed_rows(nodes[0].archive, RemovedRowList())
+    statement, ranges = await read_removed_rows(
+        nodes[0].archive, RemovedRowList(), SigningKey("secret")
+    )
     assert (ranges.bounds.tolist(), statement.clean_version) == ([0, 10], None)
 
 

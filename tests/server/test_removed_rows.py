@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.removed_rows import sign_removed_rows
+from refbank.protocol.signatures import SigningKey
 from refbank.replication.removed_row_list import RemovedRowList
 from refbank.server.cluster import keys
 from refbank.server.cluster.part_types import skip_lost_versions
@@ -15,8 +16,11 @@ from .test_slow_withdrawals import withdraw_rows
 
 async def update_list(node, known):
     """Return the next list, after checking it against one that is read from the start."""
-    statement, ranges = await read_removed_rows(node.archive, known)
-    assert statement == (await read_removed_rows(node.archive, RemovedRowList()))[0]
+    statement, ranges = await read_removed_rows(node.archive, known, SigningKey("secret"))
+    assert (
+        statement
+        == (await read_removed_rows(node.archive, RemovedRowList(), SigningKey("secret")))[0]
+    )
     return known.add_list(sign_removed_rows([], statement), ranges)
 
 
@@ -80,7 +84,7 @@ async def test_the_ids_that_a_restore_has_skipped_are_valid_after_that_of_a_newe
 
 async def test_a_lost_removal_of_skipped_ids_leaves_later_versions_clean(nodes):
     head = await restore_first_version(nodes[0])
-    statement, _ = await read_removed_rows(nodes[0].archive, RemovedRowList())
+    statement, _ = await read_removed_rows(nodes[0].archive, RemovedRowList(), SigningKey("secret"))
     position = replace(statement.position, cluster_id="lost")
     for vector_id, expected in [(6, False), (4, True)]:
         lost = IdRanges.from_ids([vector_id])

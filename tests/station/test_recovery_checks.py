@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from refbank import Client, errors
+from refbank import AsyncClient, Client, errors
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
 from refbank.station import epoch_checks, head_tracker
 from refbank.testing import LocalCluster
@@ -43,7 +43,9 @@ def test_no_retracted_defect_passes_on_a_new_version_before_the_check(
             lambda: heads.check_history(30) or heads._removals._state.after_version == version
         )
         monkeypatch.setattr(Client, "check_signed_head", refuse_request)
+        monkeypatch.setattr(AsyncClient, "check_signed_removals", refuse_request)
         recover_snapshot(cluster, tmp_path / "snapshot")
+        line.client.set_promotion_policy(line.part_type, "auto")  # No head check resumes stable.
         other_receipt = import_vectors(line, line.sample_patches(1), 2)
         if case == "other_removal":
             line.retract_contribution(other_receipt)
@@ -94,6 +96,7 @@ def test_a_second_recovery_is_recognized_by_its_epoch(
     line, cluster, verdicts = clientless_line, single_node_cluster, []
     take_snapshot(cluster, tmp_path / "first")
     recover_snapshot(cluster, tmp_path / "first")
+    line.client.set_promotion_policy(line.part_type, "auto")
     line.retract_contribution(import_vectors(line, line.sample_patches(1, offset=3)))
     take_snapshot(cluster, tmp_path / "second")
     version, part = line.get_head().version, line.export_bank()[:20]  # Bank rows never fail.
@@ -184,11 +187,6 @@ def test_a_restarted_station_passes_no_part_on_a_given_up_version(
     assert {verdict.outcome for verdict in verdicts} == {"not_inspected"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the nodes propose covering rows that only the station knows to be removed",
-)
 def test_good_parts_pass_on_the_cluster_after_the_loss_of_an_unpublished_retraction(
     clientless_line, tmp_path
 ):
@@ -211,8 +209,14 @@ def test_good_parts_pass_on_the_cluster_after_the_loss_of_an_unpublished_retract
                 line.wait_until(lambda: station._components.removals.get_removed_ids(version))
                 line.wait_until(lambda: station.inspect_part(part).outcome == "pass")
                 recover_snapshot(cluster, tmp_path / "snapshot")
-            line.wait_until(lambda: line.get_head().version > version)
-            line.wait_until(lambda: (station.inspect_part(part).version or 0) > version)
+            identifier = receipt.contribution_id
+            line.wait_until(
+                lambda: line.client.get_contribution(line.part_type, identifier).retraction
+            )
+            version = line.client.wait_until_retracted(line.part_type, identifier, 300)
+            record = line.client.get_contribution(line.part_type, identifier)
+            assert record.retraction.reason == "bad"
+            line.wait_until(lambda: (station.inspect_part(part).version or 0) >= version)
             station._components._heads.check_history(30)
             assert station.inspect_part(part).reason is None
 

@@ -18,6 +18,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Text
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, Source
 from refbank.protocol.signatures import SigningKey, verify_signature
+from refbank.protocol.signed_removals import SignedRemovals
 
 REMOVED_ROWS_RESOURCE = "replica/removed-rows"
 Lineage = tuple[str | None, str, str | None]  # a cluster ID, a part type ID and an epoch
@@ -64,6 +65,9 @@ class RemovedRowsStatement(msgspec.Struct, frozen=True, kw_only=True):
     # The `IdRanges.bounds` of the IDs that restores and recoveries have skipped. They are not in
     # the list, which its holders keep for good: a restore of a newer backup brings their rows back.
     skipped_bounds: tuple[int, ...] = ()
+    # The newest removals that no version records. Vector IDs would not suffice to repeat them,
+    # since a cluster that has gone back in time unnoticed issues those again.
+    unpublished: SignedRemovals | None = None
 
 
 class SignedRemovedRows(msgspec.Struct, frozen=True, kw_only=True):

@@ -20,7 +20,7 @@ _NonNegative = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 
 
 class RemovalStatement(msgspec.Struct, frozen=True, kw_only=True):
-    """`version` or one of its ancestors has recorded each of `removals`."""
+    """`version` or one of its ancestors has recorded each of `removals`, or if it is 0 the tail."""
 
     cluster: ClusterIdentity
     part_type_id: str

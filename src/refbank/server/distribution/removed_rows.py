@@ -211,7 +211,8 @@ class RemovedRowsFeed:
     async def _read_ledger(self, subscription: _Subscription) -> None:
         archive = await self._archives.open_archive(subscription.name)
         if archive.part_type_id == subscription.part_type_id:
-            statement, ranges = await read_removed_rows(archive, subscription.offer.rows)
+            key = self._keyring.get_signing_key()
+            statement, ranges = await read_removed_rows(archive, subscription.offer.rows, key)
             signed = sign_removed_rows(self._keyring.private_keys, statement)
             await asyncio.to_thread(subscription.add_list, signed, ranges)
             self._start_saving(subscription)

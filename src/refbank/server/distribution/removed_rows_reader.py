@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Sequence
 
+import msgspec
 import numpy as np
 
 from refbank.banks.contributions import ContributionTable
@@ -11,14 +12,18 @@ from refbank.banks.history import History
 from refbank.banks.store import PartTypeStore, read_ledger_chunk
 from refbank.errors import UnavailableError
 from refbank.protocol.id_ranges import IdRanges
-from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.identity import ClusterIdentity, get_cluster_id
 from refbank.protocol.ledger import Withdrawal
 from refbank.protocol.removed_rows import RemovalPosition, RemovedRowsStatement
+from refbank.protocol.signatures import SigningKey
+from refbank.protocol.signed_removals import RemovalStatement, SignedRemovals, sign_removals
 from refbank.replication.removed_row_list import RemovedRowList
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch_lineage, decode_head, decode_identity
-from refbank.server.ledger.tail import Tail
+from refbank.server.ledger.tail import Tail, get_entry_time
+
+_MAX_UNPUBLISHED_BYTES = 2**15  # Every station gets them with each change of the list.
 
 
 def _convert_to_ranges(table: ContributionTable) -> IdRanges:
@@ -58,8 +63,24 @@ def _list_merged_ids(store: PartTypeStore, after_version: int) -> IdRanges:
     return _list_retracted_ids(history) | _list_withdrawn_ids(history, withdrawals)
 
 
+def _sign_unpublished(
+    key: SigningKey, cluster: ClusterIdentity | None, part_type_id: str, tail: Tail
+) -> SignedRemovals | None:
+    removals, free_bytes = [], _MAX_UNPUBLISHED_BYTES
+    for item in sorted(tail.list_removals(), key=get_entry_time, reverse=True):
+        if (byte_count := len(msgspec.json.encode(item))) <= free_bytes:
+            removals.append(item)
+            free_bytes -= byte_count
+    if cluster is None or not removals:
+        return None
+    statement = RemovalStatement(
+        cluster=cluster, part_type_id=part_type_id, version=0, digest="", removals=tuple(removals)
+    )
+    return sign_removals(key, statement)
+
+
 async def read_removed_rows(
-    archive: Archive, known: RemovedRowList
+    archive: Archive, known: RemovedRowList, key: SigningKey
 ) -> tuple[RemovedRowsStatement, IdRanges]:
     """Return the removals up to some committed position, which may lag behind the catalog's.
 
@@ -80,8 +101,9 @@ async def read_removed_rows(
         ]
     )
     await archive.catch_up(head := decode_head(snapshot.records, name))
+    cluster = decode_identity(snapshot.records)
     position = RemovalPosition(
-        cluster_id=get_cluster_id(decode_identity(snapshot.records)),
+        cluster_id=get_cluster_id(cluster),
         part_type_id=archive.part_type_id,
         epoch=decode_epoch_lineage(snapshot.records)[-1],
         revision=snapshot.get_revision(marker_key),
@@ -107,6 +129,7 @@ async def read_removed_rows(
             digest=ranges.digest,
             clean_version=clean_version,
             skipped_bounds=tuple(skipped.bounds.tolist()),
+            unpublished=_sign_unpublished(key, cluster, archive.part_type_id, tail),
         )
         return statement, ranges
 

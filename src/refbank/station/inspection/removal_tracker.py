@@ -19,7 +19,8 @@ from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.heads import HeadStatement
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import ClusterIdentity, classify_cluster, get_cluster_id
-from refbank.protocol.removed_rows import RemovalPosition, SignedRemovedRows
+from refbank.protocol.removed_rows import Lineage, RemovalPosition, SignedRemovedRows
+from refbank.protocol.signed_removals import SignedRemovals
 from refbank.replication.removed_row_list import RemovedRowList, StoredRemovedRows
 from refbank.replication.removed_row_poller import RemovedRowPoller, RemovedRowsAnswer
 from refbank.scoring.guarded_views import GuardedViews
@@ -43,6 +44,7 @@ _UNLISTED_GRACE_SECONDS = 900.0
 # Their sum is below the two above, so that a waiting part outlasts the detection of an outage.
 _OUTAGE_PROBE_INTERVAL_SECONDS, _OUTAGE_PROBE_TIMEOUT_SECONDS = 0.5, 2.0
 _MAX_REQUIREMENT_COUNT = 16
+_MAX_PAGE_COUNT = 8  # of unpublished removals. Each repeats those that are still unpublished.
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +54,7 @@ class _StoredState(msgspec.Struct, frozen=True, kw_only=True):
     part_type_id: str | None
     rows: StoredRemovedRows
     required: tuple[tuple[RemovalPosition, float], ...]  # as `_required`, in Unix seconds
+    pages: tuple[tuple[SignedRemovals, Lineage], ...] = ()
 
 
 class RemovalTracker:
@@ -71,9 +74,11 @@ class RemovalTracker:
         self.views, self._rows = GuardedViews(), RemovedRowList()
         # The positions that heads have named and the list lacks, each with the end of its grace.
         self._required: dict[RemovalPosition, float] = {}
+        # The last lists' unpublished removals, each with the last lineage that is known to have it.
+        self._pages: dict[SignedRemovals, Lineage] = {}
         self._owner = binding.identity, bank.part_type_id
         if (stored := read_state_file(self._path, _StoredState)) is not None:
-            self._owner = stored.cluster, stored.part_type_id
+            self._owner, self._pages = (stored.cluster, stored.part_type_id), dict(stored.pages)
             self._set_rows(RemovedRowList.decode(stored.rows))
             for position, grace_end in stored.required:
                 max_seconds = _UNLISTED_GRACE_SECONDS if position.epoch is None else 0.0
@@ -232,6 +237,9 @@ class RemovalTracker:
             if self._get_rows() is not old:
                 raise ValueError("the station has adopted another cluster or part type")
             self._set_rows(rows)
+            if (statement := rows.statement) and statement.unpublished:
+                pages = self._pages | {statement.unpublished: statement.position.lineage}
+                self._pages = dict(list(pages.items())[-_MAX_PAGE_COUNT:])
             self._is_dirty |= rows.signed != old.signed or rows.ranges is not old.ranges
             self._set_required(
                 {p: at for p, at in self._required.items() if not p.is_reached_by(rows.position)}
@@ -261,7 +269,25 @@ class RemovalTracker:
     ) -> None:
         poller = client.create_removed_row_poller(self._bank.part_type)
         poller.observe_node = observe_node
-        await asyncio.gather(self._poll_lists(poller), self._detect_outages(client, poller))
+        await asyncio.gather(
+            self._poll_lists(poller),
+            self._detect_outages(client, poller),
+            self._repeat_unpublished_removals(client),
+        )
+
+    async def _repeat_unpublished_removals(self, client: AsyncClient) -> None:
+        """Present them after a restore or a recovery, which may have lost them."""
+        while True:
+            await asyncio.sleep(_RETRY_SECONDS)
+            lineage = *self._get_owner_ids(), self._epoch
+            for page in [page for page, known in self._pages.items() if known != lineage]:
+                try:
+                    await client.check_signed_removals(self._bank.part_type, page)
+                except RefbankError as error:
+                    logger.info("unpublished removals are not presented: %s", error)
+                    break
+                with self._changed:
+                    self._pages, self._is_dirty = self._pages | {page: lineage}, True
 
     async def _detect_outages(self, client: AsyncClient, poller: RemovedRowPoller) -> None:
         """While a list is missing, ask a quorum: a node's own report of one lags by seconds."""
@@ -331,7 +357,11 @@ class RemovalTracker:
                 offset, self._is_dirty = time.time() - time.monotonic(), False
                 required = tuple((key, at + offset) for key, at in self._required.items())
             state = _StoredState(
-                cluster=cluster, part_type_id=part_type_id, rows=rows.encode(), required=required
+                cluster=cluster,
+                part_type_id=part_type_id,
+                rows=rows.encode(),
+                required=required,
+                pages=tuple(self._pages.items()),
             )
             try:
                 write_state_file(self._path, state)

@@ -109,13 +109,15 @@ def print_usage(samples, step_count=8):
 
 def print_steps(cluster, started_at):
     """Print each long step of a merge with its node, and count the other log messages."""
-    steps, counts = [], Counter()
+    steps, counts, samplings = [], Counter(), []
     for index in range(cluster.node_count):
         for line in cluster.get_log_path(index).read_text().splitlines():
             entry = json.loads(line) if line.startswith('{"time"') else None
             if entry and (end := datetime.fromisoformat(entry["time"]).timestamp()) > started_at:
                 if "version" in entry and entry.get("seconds", 0) >= MIN_PRINTED_STEP_SECONDS:
                     steps.append((end - started_at, index, entry))
+                elif "pair_seconds" in entry:
+                    samplings.append((entry["seconds"], entry["pair_seconds"]))
                 elif entry["level"] != "info" or re.search("late|reassign", entry["message"]):
                     counts[entry["message"][:60]] += 1
     for end, index, entry in sorted(steps, key=lambda step: step[0]):
@@ -123,6 +125,12 @@ def print_steps(cluster, started_at):
         print(
             f"  {end - entry['seconds']:.0f}-{end:.0f} n{index} v{entry['version']} "
             f"{entry['message']}{rows}"
+        )
+    if samplings:
+        seconds, pair_seconds = np.array(samplings).T
+        print(
+            f"  a node sampled for {seconds.sum() / cluster.node_count:.0f} s, at most "
+            f"{seconds.max():.1f} s at once; a pair took {1e9 * np.median(pair_seconds):.3f} ns"
         )
     if counts:
         print("  logged:", dict(counts.most_common(4)))

@@ -93,6 +93,22 @@ def test_uploads_share_a_timed_search_unless_it_is_slow(
     assert pair_seconds == [pytest.approx(seconds / 40 / 200)] * 3
 
 
+@pytest.mark.parametrize(
+    ("fixed_seconds", "expected_seconds"), [(0, 1600), (100, 1700), (10_000, 8.5 * 10_100)]
+)
+def test_the_sampled_time_grows_like_that_from_the_coarse_to_the_precise_sample(
+    fixed_seconds, expected_seconds
+):
+    """At least half of the precise sample's time is assumed to grow with the rows."""
+    samples = [
+        SimpleNamespace(
+            row_count=count, fraction=count / 1600, time_query=lambda _, n=count: fixed_seconds + n
+        )
+        for count in (25, 100)
+    ]
+    assert 1600 * cost_sampling._time_pair(samples, {}) == pytest.approx(expected_seconds)
+
+
 def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(
     create_publisher, monkeypatch
 ):

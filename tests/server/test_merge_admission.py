@@ -194,8 +194,10 @@ class Group:
         for name, part_type in self.catalog.part_types.items():
             archive = self._archives[name] = AsyncMock(part_type=part_type)
             archive.name, archive.fetcher.run_with_blobs.return_value = name, [pair_seconds]
+        self.states = {m.node_id: SimpleNamespace(is_busy=True) for m in self.members}
+        peers = SimpleNamespace(get_state=lambda m: self.states[m.node_id], list_preferred=list)
         self.backlog = Backlog(
-            SimpleNamespace(catalog=self.catalog),
+            SimpleNamespace(catalog=self.catalog, peers=peers),
             2,
             AsyncMock(side_effect=self._archives.get),
             is_single_host=False,
@@ -233,6 +235,32 @@ async def test_flooded_part_types_fit_a_majority_and_leave_room_for_a_quiet_one(
     seconds = estimate_total(MergeContext(PART_TYPE, 2_000_000, 2), create_flood(4000, 1e-9)[:1])
     assert 600 < count * seconds / majority < 780
     await group.admit_upload("p29", "s", 1000)
+
+
+@pytest.mark.parametrize(
+    ("busy_count", "down_count", "other_row_count", "speedup"),
+    [(0, 0, 0, 1.8), (0, 2, 0, 1.8), (1, 0, 0, 1.5), (2, 0, 0, 1.0), (0, 0, 40_000, 1.0)],
+)
+async def test_a_large_backlog_counts_on_the_idle_nodes_of_a_majority(
+    busy_count, down_count, other_row_count, speedup
+):
+    group = Group(UNPRUNABLE, 5)
+    for index, member in enumerate(group.members):
+        state = SimpleNamespace(is_busy=index < busy_count)
+        group.states[member.node_id] = state if index < 5 - down_count else None
+    if other_row_count:
+        group.add_polled_upload("p1", other_row_count)
+    count = await group.count_admitted(["p0"], 100, 4000)
+    context = MergeContext(PART_TYPE, 2_000_000, 2)
+    seconds = estimate_total(context, create_flood(4000, UNPRUNABLE)[:count])
+    assert 400 < seconds / speedup <= 420
+
+
+@pytest.mark.parametrize(("capacity", "expected_count"), [(2**22, 48), (2**22 + 1, 16)])
+def test_fewer_bytes_are_admitted_if_all_may_enter_the_bank(capacity, expected_count):
+    part_type = SimpleNamespace(dimension=256, capacity=capacity)
+    uploads = create_flood(MAX_ROW_COUNT, 0.0)
+    assert len(admit_uploads(MergeContext(part_type, 0, 8), uploads)) == expected_count
 
 
 async def test_an_hour_of_all_part_types_is_admitted_at_once():

@@ -72,6 +72,11 @@ def test_a_batch_ends_after_a_pause_or_after_at_most_a_minute():
     assert compute_batch_end(2**40, first_seen_at=10, changed_at=500) == 70
 
 
+def test_a_divided_merge_waits_up_to_two_minutes_for_a_fast_burst():
+    ends = [compute_batch_end(size * 2**20, 10, 500, True, True) for size in (1, 3600, 2**20)]
+    assert ends == [70, 100, 130]
+
+
 @pytest.mark.parametrize(
     ("progress", "station_seconds", "expected"),
     [

@@ -49,6 +49,15 @@ async def test_node_holds_no_lease_while_it_fetches_the_uploads(nodes):
     assert await nodes[0].read_record(keys.LEASES + "p") == work.lease
 
 
+async def test_a_restarted_node_does_not_wait_again_for_further_uploads(nodes):
+    await nodes[0].submit_rows(1)
+    merges, _ = await create_scheduler(nodes[0])
+    part_type = nodes[0].archive.part_type
+    for predates_node in False, True:
+        work = PendingWork(0, first_seen_at=5.0, changed_at=5.0, predates_node=predates_node)
+        assert (merges._compute_batch_end(part_type, work) == 5.0) == predates_node
+
+
 async def test_node_whose_merge_failed_starts_after_the_others(nodes, monkeypatch):
     await nodes[0].submit_rows(1)
     ranked = [nodes[int(m.node_id)] for m in rank_members([node.member for node in nodes], "p")]

@@ -26,9 +26,11 @@ _SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
 _MAX_SAMPLE_ROW_COUNT = 2**17
 _COARSE_DIVISOR = 4  # of the rows of a coarse sample, which is as much faster to index
 _MAX_GROWTH = 2.0  # A sample that later uploads enlarge this much is drawn again.
-_QUERY_COUNT = 512  # of each search; fewer share too little work to resemble a merge's batches
+# Of each search. Fewer queries share too little work to resemble a merge's batches.
+_MIN_QUERY_COUNT, _ROWS_PER_QUERY = 512, 64
 # Uploads with this many rows in total share one search, unless that turns out to be slow.
-_POOL_ROW_COUNT, _MAX_POOL_UPLOAD_COUNT = 32_768, 64
+_POOL_ROW_COUNT, _MAX_POOL_UPLOAD_COUNT = 131_072, 64
+_MIN_GROWING_SHARE = 1 / 2  # of a query's time, whatever the noise in the two samples' times
 _MAX_POOL_SLOWDOWN = 2.0  # over a search that prunes nothing
 
 
@@ -59,7 +61,7 @@ class _Sample:
         index = self.upload_index.update(rows[distinct], self.row_count + distinct, [])
         return replace(self, upload_index=index, row_count=end, id_ranges=ranges)
 
-    def time_pair(self, rows_by_blob: dict[str, Vectors]) -> float:
+    def time_query(self, rows_by_blob: dict[str, Vectors]) -> float:
         """The leading rows of each blob are in the sample, and must not find themselves there."""
         shuffled_rows, parts = np.concatenate(list(rows_by_blob.values())), []
         for blob, rows in rows_by_blob.items():
@@ -73,10 +75,25 @@ class _Sample:
         started_at = time.thread_time()
         search_indexes([self.bank_index], shuffled_rows)
         search_indexes([self.upload_index], shuffled_rows, excluded_row_ids=own_ids)
-        return (time.thread_time() - started_at) / len(shuffled_rows) / self.row_count
+        return (time.thread_time() - started_at) / len(shuffled_rows)
 
 
-_cached_samples: list[_Sample] = []  # at most one
+_cached_samples: dict[bool, _Sample] = {}  # by whether it is coarse
+
+
+def _time_pair(samples: Sequence[_Sample], rows_by_blob: dict[str, Vectors]) -> float:
+    """Extend the line through the query times in a coarse and any precise sample to all rows.
+
+    A larger index prunes a larger share of its rows, so the line stays above the true time.
+    """
+    counts = [0, *(sample.row_count for sample in samples)]
+    seconds = [0.0, *(sample.time_query(rows_by_blob) for sample in samples)]
+    slope = max(
+        (seconds[-1] - seconds[-2]) / max(counts[-1] - counts[-2], 1),
+        _MIN_GROWING_SHARE * seconds[-1] / counts[-1],
+    )
+    mean, fraction = seconds[-1] / counts[-1], samples[-1].fraction
+    return fraction * mean + (1 - fraction) * min(slope, mean)
 
 
 def _read_shuffled_rows(directory: Path, dimension: int, upload: Leaf, count: int) -> Vectors:
@@ -114,7 +131,7 @@ def _get_sample(
     row_count += head.row_count if head else 0
     sample_count = min(_SAMPLE_VALUE_COUNT // dimension, _MAX_SAMPLE_ROW_COUNT)
     fraction = min(sample_count / (_COARSE_DIVISOR if is_coarse else 1) / row_count, 1.0)
-    sample = _cached_samples.pop() if _cached_samples else None
+    sample = _cached_samples.pop(is_coarse, None)
     if (
         sample is None
         or sample.key != (directory, head.digest if head else None)
@@ -128,8 +145,24 @@ def _get_sample(
             if u.blob not in sample.id_ranges
         }
     )
-    _cached_samples.append(sample)
+    _cached_samples[is_coarse] = sample
     return sample
+
+
+def _get_samples(
+    directory: Path,
+    dimension: int,
+    head: Manifest | None,
+    uploads: Sequence[Leaf],
+    is_coarse: bool,
+    unstored_row_count: int = 0,
+) -> list[_Sample]:
+    """Return the coarse sample. Unless it suffices or has all rows, the precise one follows."""
+    samples = [_get_sample(directory, dimension, head, uploads, True, unstored_row_count)]
+    if is_coarse or samples[0].fraction == 1:
+        _cached_samples.pop(False, None)
+        return samples
+    return [*samples, _get_sample(directory, dimension, head, uploads, False, unstored_row_count)]
 
 
 def _split_into_pools(uploads: Iterable[Leaf]) -> Iterator[list[Leaf]]:
@@ -156,19 +189,19 @@ def measure_stored_uploads(
     """Return, for each blob of `blob_groups`, the CPU time of one row against one other row.
 
     `uploads` are all that await a merge into `head`, and include those blobs. Those of one group
-    may get their mean. A larger index prunes a larger share of its rows, so the result
-    overestimates data that can be pruned, and more so with `is_coarse`.
+    may get their mean. The result overestimates data that can be pruned, and more so with
+    `is_coarse`.
     """
-    sample = _get_sample(directory, dimension, head, uploads, is_coarse)
+    samples = _get_samples(directory, dimension, head, uploads, is_coarse)
     by_blob = {upload.blob: upload for upload in uploads}
 
     def measure_pool(pool: list[Leaf]) -> list[float]:
-        share = _QUERY_COUNT / sum(upload.row_count for upload in pool)
+        share = max(_MIN_QUERY_COUNT / sum(u.row_count for u in pool), 1 / _ROWS_PER_QUERY)
         rows_by_blob = {
             u.blob: _read_shuffled_rows(directory, dimension, u, math.ceil(share * u.row_count))
             for u in pool
         }
-        seconds = sample.time_pair(rows_by_blob)
+        seconds = _time_pair(samples, rows_by_blob)
         if len(pool) == 1 or seconds <= _MAX_POOL_SLOWDOWN * estimate_unpruned_pair_seconds(
             dimension
         ):
@@ -190,6 +223,8 @@ def measure_new_upload(
     is_coarse: bool = False,
 ) -> list[float]:
     """Like `measure_stored_uploads`, for some of the `row_count` rows of one more upload."""
-    sample = _get_sample(directory, dimension, head, uploads, is_coarse, row_count)
-    sample = sample.add_uploads({"new": shuffled_rows[: sample.count_rows(row_count)]})
-    return [sample.time_pair({"new": shuffled_rows[:_QUERY_COUNT]})]
+    samples = [
+        sample.add_uploads({"new": shuffled_rows[: sample.count_rows(row_count)]})
+        for sample in _get_samples(directory, dimension, head, uploads, is_coarse, row_count)
+    ]
+    return [_time_pair(samples, {"new": shuffled_rows[:_MIN_QUERY_COUNT]})]

@@ -27,6 +27,7 @@ _ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 15e-6, 0.25e-6, 4
 # An evicted row's vectors are read and scored again, and some of them then evict further rows.
 _CELLS_PER_EVICTION = 1.5
 _READ_SECONDS_PER_VALUE = 0.02e-6
+_UNDIVIDED_SHARE = 1 / 3  # of a large merge's duration on one node, which more nodes do not shorten
 PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_entering_share`
 # Whatever its new rows, a version takes transactions, replication and the loading of its bank.
 _MIN_VERSION_SECONDS, _MAX_VERSION_SECONDS, _VERSION_SECONDS_PER_ROW = 0.4, 1.0, 1e-5
@@ -50,6 +51,11 @@ def estimate_version_seconds(bank_row_count: int) -> float:
 def estimate_mixed_version_seconds(part_type_count: int) -> float:
     """Likewise beside a node of release 0.5.0, where each version rewrites the whole catalog."""
     return _MAX_VERSION_SECONDS + _MIXED_VERSION_SECONDS_PER_PART_TYPE * part_type_count
+
+
+def estimate_speedup(node_count: int) -> float:
+    """Return how many times faster than on one node a large merge is on `node_count` idle ones."""
+    return 1 / (_UNDIVIDED_SHARE + (1 - _UNDIVIDED_SHARE) / max(node_count, 1))
 
 
 def estimate_merge_seconds(

@@ -89,6 +89,8 @@ from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile, create_directory, write_checked_file
 from refbank.system.memory import read_total_memory_bytes
 
+_BUSY_UTILIZATION = 0.25
+
 logger = logging.getLogger(__name__)
 
 
@@ -315,6 +317,7 @@ class Node:
             delay_seconds=max(disk_seconds, link_seconds),
             has_link_delay=link_seconds > 0,
             upload_space_bytes=self.disk.upload_space_bytes if has_storage else None,
+            is_busy=has_storage and self.scoring.workers.get_utilization() > _BUSY_UTILIZATION,
             late_merges=self.merges.late_merges,
         )
 

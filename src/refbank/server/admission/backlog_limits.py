@@ -25,7 +25,8 @@ from refbank.protocol.messages import PartType
 MAX_BACKLOG_AGE_SECONDS = 400.0
 # One station's limit is below that of all, so that its uploads leave room for the others.
 _MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
-_MAX_BYTES, _MAX_STATION_BYTES = 4 * 2**30, 3 * 2**30
+_MAX_BYTES, _MAX_STATION_BYTES = 12 * 2**30, 3 * 2**30
+_MAX_ENTERING_BYTES = 4 * 2**30  # of the rows that can enter the bank, which a draft writes
 _MAX_COUNT, _MAX_STATION_COUNT = 10_000, 4000
 MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
 # For each merging node, of all of a group's part types. A part type may have a multiple of what
@@ -36,6 +37,7 @@ REMOVAL_SECONDS = 90.0  # of each version that applies removals, which their bud
 # Of the uploads that are estimated at the worst case, which a slower processor can exceed.
 _BACKGROUND_SAMPLING_SECONDS, _MAX_UNSAMPLED_SECONDS = 100.0, 160.0
 _MIN_SAMPLING_GAIN_SECONDS = 20.0
+_MAX_COARSE_SECONDS = _MAX_SECONDS / 2  # A refusal would look like a pause, and start the merge.
 _BACKGROUND_REFINEMENT_SECONDS, _MAX_REFINEMENT_SECONDS = 100.0, 400.0  # likewise, among themselves
 _MAX_UNSCREENED_REFINEMENT_SECONDS = 100.0  # against the bank
 
@@ -64,6 +66,7 @@ class MergeContext:
     least_other_seconds: float = 0.0
     vector_count: int = 0  # of the history
     version_seconds: float = 0.0  # the fixed cost
+    speedup: float = 1.0  # of a large merge, by the other nodes of the group
 
     def may_rescore_much(self, row_count: int) -> bool:
         """Return whether the entering share of `row_count` new rows is worth a search."""
@@ -85,6 +88,7 @@ class AdmissionDecision:
     own_seconds: float  # the estimate for merging it alone, without the slowdown
     needs_sample: bool  # The verdict is final only once the unsampled uploads are sampled.
     should_sample: bool  # A later verdict will probably need them.
+    is_near_limit: bool  # A coarse sample no longer suffices.
 
 
 class PendingUploads:
@@ -164,6 +168,9 @@ class PendingUploads:
         samples = np.vstack([self._samples, _get_sample(upload)])
         is_own, is_unsampled = stations == station, np.isnan(samples[:, 0])
 
+        row_bytes, row_count = 4 * context.part_type.dimension, int(row_counts.sum())
+        entering_count = min(row_count, context.part_type.capacity)
+
         def find_refusal(seconds: Seconds, other_seconds: float) -> str | None:
             if context.has_interrupted_removals:
                 return "to wait for a slow retraction or withdrawal"
@@ -173,16 +180,19 @@ class PendingUploads:
             # Removals shrink the limit of all stations and that of one in proportion.
             station_seconds *= _MAX_SECONDS / (_MAX_SECONDS - context.removal_seconds)
             excess_seconds = max(station_seconds.max() - _MAX_STATION_SECONDS, 0.0)
-            row_bytes, own = 4 * context.part_type.dimension, f"station_id={upload.station_id!r}"
+            # A node with a long merge of its own takes no tasks of another.
+            speedup = context.speedup if other_seconds <= _NEGLIGIBLE_OTHER_SECONDS else 1.0
+            own = f"station_id={upload.station_id!r}"
             limits = [
                 ("s since its oldest entry", context.age_seconds, MAX_BACKLOG_AGE_SECONDS),
-                ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
+                ("s of merging", (station_seconds.sum() - excess_seconds) / speedup, _MAX_SECONDS),
                 (
                     "s of merging beside other part types",
                     total_seconds + context.removal_seconds + context.version_seconds,
                     context.compute_share_seconds(other_seconds),
                 ),
-                ("bytes", row_bytes * row_counts.sum(), _MAX_BYTES),
+                ("bytes", row_bytes * row_count, _MAX_BYTES),
+                ("bytes for the bank", row_bytes * entering_count, _MAX_ENTERING_BYTES),
                 ("uploads", len(stations), _MAX_COUNT),
                 ("s of merging for this upload", seconds[-1], MAX_UPLOAD_SECONDS),
             ]
@@ -227,6 +237,8 @@ class PendingUploads:
             needs_sample=not is_final and is_uncertain,
             should_sample=gain_seconds > _BACKGROUND_SAMPLING_SECONDS
             or refinement_seconds > _BACKGROUND_REFINEMENT_SECONDS,
+            is_near_limit=refusal is not None
+            or context.slowdown * least_seconds.sum() > _MAX_COARSE_SECONDS,
         )
 
 

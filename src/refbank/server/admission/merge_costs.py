@@ -218,6 +218,7 @@ class MergeCosts:
             self._uploads = None
             seconds = round(time.monotonic() - started_at, 3)
             fields = {"part_type": archive.name, "upload_count": len(ids), "seconds": seconds}
+            fields |= {"is_coarse": is_coarse, "pair_seconds": float(np.mean(results))}
             logger.info("sampled merge costs", extra={"fields": fields})
 
     async def sample_candidate(

@@ -47,6 +47,7 @@ class PendingWork:
     has_interrupted_removals: bool = False  # as in the head
     lease: Record | None = None
     lease_changed_at: float = field(default_factory=time.monotonic)
+    predates_node: bool = False  # It was pending at this process's first poll, for an unknown time.
     late_since: float = math.inf  # of the lease's holder, while this node could be faster
 
     @property
@@ -85,7 +86,7 @@ class PendingPoller:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self.pending: dict[str, PendingWork] = {}
         self.waiting_counts: Counter[str] = Counter()  # of the uploads that wait for a sample
-        self._idle_poll_due_at = 0.0
+        self._idle_poll_due_at, self._has_polled = 0.0, False
         self._names: set[str] = set()  # of the group's part types among `_part_types`
         self._part_types: object = None
 
@@ -134,7 +135,7 @@ class PendingPoller:
                 continue
             head, work = self._catalog.heads.get(name), self.pending.get(name)
             if work is None or work.head_version != (head.version if head else 0):
-                work = PendingWork(head.version if head else 0)
+                work = PendingWork(head.version if head else 0, predates_node=not self._has_polled)
             # Uploads that wait for a sample are not a pause, after which a merge would start.
             if work.revision != revision or self.waiting_counts[name]:
                 work.revision, work.changed_at = revision, now
@@ -151,4 +152,4 @@ class PendingPoller:
             if work.tail_revision == work.revision and not work.tail.contributions:
                 # Removals and resizes yield to an upload, however long they have run.
                 work.waiting_since = now
-        self.pending = pending
+        self.pending, self._has_polled = pending, True

@@ -22,6 +22,9 @@ _RANK_DELAY_SECONDS = 2.0
 _MAX_COUNTED_FAILURE_COUNT = 10
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_BATCH_SECONDS = 60.0
+# A second round of a burst would cost nearly as much as the first. A divided merge may wait longer,
+# since its first attempt has more nodes than admission counts on.
+_BURST_BYTES_PER_SECOND, _MAX_BURST_SECONDS = 40 * 2**20, 120.0
 
 # Uploads that arrive faster than this, to all part types, outrun the merges of a node.
 _FLOOD_BYTES_PER_SECOND = 12 * 2**20
@@ -91,7 +94,11 @@ def detect_flood(backlogs: Iterable[tuple[int, int, float]]) -> bool:
 
 
 def compute_batch_end(
-    pending_bytes: int, first_seen_at: float, changed_at: float, is_flooded: bool = False
+    pending_bytes: int,
+    first_seen_at: float,
+    changed_at: float,
+    is_flooded: bool = False,
+    is_divided: bool = False,
 ) -> float:
     """Return when to merge: after a pause in the uploads, or a wait that grows with their size.
 
@@ -100,6 +107,9 @@ def compute_batch_end(
     batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_BATCH_SECONDS)
     if is_flooded:
         batch_seconds = _MAX_BATCH_SECONDS
+    if is_divided:
+        burst_seconds = min(pending_bytes / _BURST_BYTES_PER_SECOND, _MAX_BURST_SECONDS)
+        batch_seconds = max(batch_seconds, burst_seconds)
     quiet_seconds = min(batch_seconds / 4, 3.0)
     return min(first_seen_at + batch_seconds, changed_at + quiet_seconds)
 

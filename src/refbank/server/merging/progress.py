@@ -24,6 +24,7 @@ _STARTS = {
     "replicating": 0.9,
     "loading": 0.95,
 }
+_MIN_LOGGED_SECONDS = 1.0  # of a repair; a shorter one counts toward the whole draft
 _SPEED_WINDOW_SECONDS = 5.0
 _SAMPLE_LIFETIME_SECONDS = 2.0  # A running call is sampled each second.
 # Raising the priority restarts the call, so a short lack of CPU time must not do it to a long one.
@@ -103,6 +104,8 @@ class MergeTracker:
         )
 
     def record_draft(self, draft: DraftProgress, capacity: int) -> None:
+        if draft.is_certified and time.monotonic() - self._step_started_at > _MIN_LOGGED_SECONDS:
+            self.log_step("repaired the bank")
         share = 1.0 if draft.is_certified else min(draft.inserted_count / capacity, 1.0)
         self.progress = MergeProgress(
             step="indexing" if draft.is_certified else "certifying",

@@ -125,12 +125,15 @@ class MergeScheduler:
         pending_bytes = 4 * part_type.dimension * work.tail.row_count
         head, is_read = self._catalog.heads.get(part_type.name), work.tail_revision == work.revision
         is_lone = is_read and len(work.entries) == 1 and pending_bytes <= _MAX_SMALL_MERGE_BYTES
-        if is_lone and head and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS:
+        if work.predates_node or (
+            is_lone and head and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS
+        ):
             return work.first_seen_at
         if self._get_steady_round(part_type.name, work):
             pending_bytes = 0  # The uploads that have waited for the lock are no sign of a burst.
+        is_divided = self._is_flooded and self._backlog.compute_speedup(part_type) > 1
         return compute_batch_end(
-            pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded
+            pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded, is_divided
         )
 
     def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:

@@ -22,6 +22,7 @@ from refbank.simulation.exactness import Answer
 
 LINE_SIZE, PARTS_PER_SECOND = 6, 2.0
 MAX_LINE_COUNT = 240  # Above their rate, the lines run faster.
+MAX_SPEED_DEVIATION = 0.05
 POOL_PART_COUNT = 96  # of each part type in each process
 TIMEOUT_SECONDS = 5.0
 SAMPLED_PATCHES = [0, 39, 300, 783]  # Half of them are defective in every second part.
@@ -32,13 +33,15 @@ def count_lines(rate):
 
 
 def schedule_lines(rate, duration_seconds, rng):
-    """Return the trigger times of each line: one at a random time in each of its periods."""
-    period = count_lines(rate) * LINE_SIZE / rate
-    starts = np.arange(-1, duration_seconds / period) * period
-    lines = [
-        starts + rng.uniform(0, period) + rng.uniform(0, period / 2, len(starts))
-        for _ in range(count_lines(rate))
-    ]
+    """Return the trigger times of each line: one at a random time in each of its periods.
+
+    The periods differ slightly, so that one trial has every phase between two lines.
+    """
+    count, lines = count_lines(rate), []
+    for speed in np.linspace(1 - MAX_SPEED_DEVIATION, 1 + MAX_SPEED_DEVIATION, count):
+        period = count * LINE_SIZE / rate / speed
+        starts = np.arange(-2, duration_seconds / period) * period
+        lines.append(starts + rng.uniform(0, period) + rng.uniform(0, period / 2, len(starts)))
     return [times[(times >= 0) & (times < duration_seconds)] for times in lines]
 
 

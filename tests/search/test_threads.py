@@ -1,5 +1,6 @@
 """The threads of one search share its work, and their number and timing change no result."""
 
+import functools
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -104,6 +105,31 @@ def test_search_continues_on_any_thread_after_each_time_slice(bank, helper_count
         actual = search_indexes(indexes, np.tile(patches, (repeat_count, 1)))
     assert_array_equal(actual, np.tile(expected, repeat_count))
     assert results.count(False) > 3
+
+
+@pytest.mark.parametrize("seconds", [1e-9, 10.0])
+def test_threads_of_one_search_also_advance_another(bank, seconds):
+    indexes, patches, expected = bank
+
+    def run_second_job(first, second):
+        def run_slices(job, other):
+            while not job(seconds, [other]):
+                pass
+
+        helpers = [executor.submit(run_slices, *pair) for pair in 2 * [(first, second)]]
+        run_slices(first, second)
+        for helper in helpers:
+            helper.result()
+        if seconds > 1:
+            assert second.cpu_seconds > 0 and first.cpu_seconds > 0
+        run_slices(second, first)
+
+    def run_first_job(first):
+        with redirect_threads(map, functools.partial(run_second_job, first)):
+            assert_array_equal(search_indexes(indexes, patches[::-1]), np.fliplr(expected))
+
+    with ThreadPoolExecutor(2) as executor, redirect_threads(map, run_first_job):
+        assert_array_equal(search_indexes(indexes, patches), expected)
 
 
 def test_cancellation_at_any_moment_ends_all_threads_and_leaves_no_state(bank):

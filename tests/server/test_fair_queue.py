@@ -198,8 +198,8 @@ def test_only_measured_jobs_of_one_version_are_merged_and_idle_workers_get_a_sha
     assert batches == [[new], jobs[:4], jobs[4:], [other]]
 
 
-@pytest.mark.parametrize(("seconds", "expected_counts"), [(0.004, (1, 1)), (0.12, (5, 8))])
-def test_long_search_gets_workers_before_later_jobs_and_more_idle_ones(seconds, expected_counts):
+@pytest.mark.parametrize(("seconds", "expected_counts"), [(0.004, (1, 1)), (0.048, (2, 4))])
+def test_short_search_gets_workers_before_later_jobs_and_more_idle_ones(seconds, expected_counts):
     node = SimulatedNode(8)
     node.run(1.0, (1.0, HEALTHY, seconds))
     node.submit_job(HEALTHY)
@@ -212,6 +212,26 @@ def test_long_search_gets_workers_before_later_jobs_and_more_idle_ones(seconds, 
     while batch.worker_count < 8 and node.queue.claim_work(0):
         pass
     assert batch.worker_count == expected_counts[1]
+
+
+def test_oldest_long_search_gets_all_workers_but_those_that_start_the_next_two():
+    node, flows = SimulatedNode(16), [(f"s{index}", "live", "door") for index in range(6)]
+    node.run(1.0, *((1.0, flow, 0.08) for flow in flows))
+    jobs = [node.submit_job(flow, merge_key="v1") for flow in flows]
+    for _ in range(16):
+        node.queue.claim_work(0)[0].is_joinable = True
+    first, *others = node.queue.running
+    assert [batch.jobs for batch in node.queue.running] == [[job] for job in jobs[:3]]
+    assert [batch.worker_count for batch in node.queue.running] == [14, 1, 1]
+    assert node.queue.list_other_batches(first) == others
+
+
+@pytest.mark.parametrize(("worker_count", "is_delayed"), [(16, False), (4, True)])
+def test_station_of_a_heavy_part_type_is_ordinary_on_a_large_node(worker_count, is_delayed):
+    node, heavy = SimulatedNode(worker_count), ("heavy", "live", "hood")
+    stations = [(0.5, (f"s{index}", "live", "door")) for index in range(6)]
+    node.run(10.0, *stations, (2.0, heavy, 0.64))
+    assert node.submit_job(heavy).is_delayed == is_delayed
 
 
 def record_requests(statistics, credential_id, role, thread_seconds, latency_seconds):

@@ -5,12 +5,13 @@ import math
 import queue
 import threading
 import time
+from dataclasses import dataclass
 
 import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
-from refbank.search import ExactIndex, search_indexes
+from refbank.search import Cancellation, ExactIndex, search_indexes
 from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
@@ -23,6 +24,22 @@ ENDLESS = PARTS[0] + 1000  # The fixture `node` searches it until it is cancelle
 @pytest.fixture(scope="module")
 def indexes():
     return [ExactIndex.build(np.random.default_rng(1).random((5000, 16), np.float32))]
+
+
+@dataclass
+class EndlessSlice:
+    has_started: threading.Event
+    cancellation: Cancellation
+    cpu_seconds: float = 0.0
+    thread_count: int = 1
+
+    def __call__(self, seconds, other_jobs=()):
+        self.has_started.set()
+        stop_time = time.thread_time() + seconds
+        while time.thread_time() < stop_time:
+            pass
+        self.cpu_seconds += seconds
+        return self.cancellation.is_cancelled
 
 
 class Node:
@@ -51,15 +68,8 @@ class Node:
         self.may_search.wait()
         self.batch_sizes.append(len(jobs))
 
-        def run_endless_slice(seconds):
-            self.has_started.set()
-            stop_time = time.thread_time() + seconds
-            while time.thread_time() < stop_time:
-                pass
-            return cancellation.is_cancelled
-
         if any(job.patches is ENDLESS for job in jobs):
-            get_job_runner()(run_endless_slice)
+            get_job_runner()(EndlessSlice(self.has_started, cancellation))
             self.has_stopped.set()
         return search_jobs(jobs, cancellation)
 

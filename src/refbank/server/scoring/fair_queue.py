@@ -29,7 +29,10 @@ _DECISIONS_PER_WORKER = 100  # over which that share is averaged
 _DECAY_SECONDS = 2.0
 _ALLOWED_CORE_COUNT, _ALLOWED_RATIO_TO_MEDIAN = 0.25, 4.0
 _ALLOWED_SECONDS = _ALLOWED_CORE_COUNT * _DECAY_SECONDS
-_MIN_JOB_LOAD_SECONDS = _ALLOWED_SECONDS / 12  # so a flood shows before it has used any time
+# On a larger node, a load or a job is allowed until it would hold all workers for this long.
+_ALLOWED_NODE_SECONDS = 0.125
+_ALLOWED_JOB_COUNT = 12  # open at once, so a flood shows before it has used any time
+_ROUNDING_SECONDS = 0.001  # exceeds the error of a sum of loads
 _READ_SECONDS = 0.0005  # about what receiving a part takes
 _DOUBLING_DELAY_SECONDS = 2.0  # for each doubling of an excess
 _BACKGROUND_DELAY_SECONDS = 4.0
@@ -48,7 +51,11 @@ _MAX_MERGED_SECONDS, _MAX_SHARED_SECONDS = 0.045, 0.2
 _MAX_MERGED_PATCH_COUNT = 10_240  # one batch of the kernel
 _MERGE_SCAN_COUNT = 64
 # A search gets a worker for this much of its time before later jobs start, and from idle workers.
+# Short jobs gain more from the efficiency of few workers than from running one at a time.
 _SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER = 0.025, 0.015
+_LONG_JOB_SECONDS, _SECONDS_PER_LONG_JOB_WORKER = 0.05, 0.004
+_MAX_OTHER_BATCH_COUNT = 2  # whose tasks fill the waits of a worker
+_ORDINARY_TRAFFIC_SECONDS = 10.0  # after an ordinary job, the next one is expected for this long
 
 AccountKey = tuple[str, Priority]  # a credential's ID first
 
@@ -130,15 +137,26 @@ class Batch(Generic[J]):
         seconds = (first.allowed_seconds - first.used_seconds) * len(self.jobs)
         return 0.0 if first.is_delayed else seconds
 
-    def has_room(self, seconds_per_worker: float) -> bool:
+    @property
+    def is_long(self) -> bool:
+        """Return whether its jobs gain from running one at a time, on all workers."""
         seconds = max(self.estimated_seconds, self.used_seconds)
-        return self.is_joinable and self.worker_count * seconds_per_worker < seconds
+        return seconds > _LONG_JOB_SECONDS * len(self.jobs) and not self.jobs[0].is_delayed
+
+    def count_workers(self, seconds_per_worker: float = _SECONDS_PER_WORKER) -> int:
+        seconds = max(self.estimated_seconds, self.used_seconds)
+        divisor = _SECONDS_PER_LONG_JOB_WORKER if self.is_long else seconds_per_worker
+        return math.ceil(seconds / divisor)
+
+    def has_room(self, seconds_per_worker: float) -> bool:
+        return self.is_joinable and self.worker_count < self.count_workers(seconds_per_worker)
 
 
 class FairQueue(Generic[J]):
     def __init__(self, worker_count: int) -> None:
         self._worker_count = worker_count
         shared_seconds = min(_SECONDS_PER_WORKER * worker_count, _MAX_SHARED_SECONDS)
+        self._min_allowed_seconds = max(_ALLOWED_SECONDS, _ALLOWED_NODE_SECONDS * worker_count)
         self._max_merged_seconds = max(_MAX_MERGED_SECONDS, shared_seconds)
         self.waiting: list[J] = []  # in order of rank
         self.running: list[Batch[J]] = []  # in order of their start
@@ -147,7 +165,8 @@ class FairQueue(Generic[J]):
         self._refused_share = 0.0
         self._accounts: dict[AccountKey, Account] = {}
         self._active_keys: set[AccountKey] = set()  # those that the allowance takes into account
-        self._allowed_seconds, self._ranked_at = _ALLOWED_SECONDS, -math.inf
+        self._allowed_seconds, self._ranked_at = self._min_allowed_seconds, -math.inf
+        self._ordinary_job_at = -math.inf
         self._seconds_per_patch: dict[Hashable, float] = {}  # of ordinary jobs, for new accounts
         self._ordinary_usage, self._usage = DecayingSum(), DecayingSum()
         self._busy_seconds = DecayingSum()  # also for the GIL, a disk or a core
@@ -180,7 +199,8 @@ class FairQueue(Generic[J]):
                 loads[key] = account.get_load(now) / _DECAY_SECONDS
         self._active_keys, self._ranked_at = set(loads), now
         live_loads = [load for key, load in loads.items() if key[1] == "live"]
-        self._allowed_seconds = compute_allowance(live_loads or [0.0]) * _DECAY_SECONDS
+        allowed_seconds = compute_allowance(live_loads or [0.0]) * _DECAY_SECONDS
+        self._allowed_seconds = max(allowed_seconds, self._min_allowed_seconds)
         for batch in self.running:
             self._rank_job(batch.jobs[0], now)
         jobs, self.waiting, self._ordinary_count, self._ordinary_seconds = self.waiting, [], 0, 0.0
@@ -248,17 +268,19 @@ class FairQueue(Generic[J]):
         job.estimated_seconds = job.patch_count * (cost or _INITIAL_SECONDS_PER_PATCH)
         usual_seconds = job.patch_count * usual_cost if usual_cost else math.inf
         job.allowed_seconds = min(
-            _OVERRUN_RATIO * usual_seconds + _OVERRUN_SECONDS, _ALLOWED_SECONDS
+            _OVERRUN_RATIO * usual_seconds + _OVERRUN_SECONDS, self._min_allowed_seconds
         )
         job.queued_at = now
         if job.patch_count:
-            _set_open_seconds(job, max(job.estimated_seconds, _MIN_JOB_LOAD_SECONDS))
+            min_seconds = self._min_allowed_seconds / _ALLOWED_JOB_COUNT
+            _set_open_seconds(job, max(job.estimated_seconds, min_seconds))
         self._rank_job(job, now)
         is_full = (
             job.patch_count > 0
             and self._measure_backlog(account, job.rank, MAX_BACKLOG_SECONDS, now)[1]
         )
         if not job.is_delayed:
+            self._ordinary_job_at = now
             self._record_decision(is_refused=is_full)
         if is_full:
             _set_open_seconds(job, 0.0)
@@ -294,7 +316,7 @@ class FairQueue(Generic[J]):
 
     def _start_batch(self, first: J, idle_count: int) -> Batch[J]:
         batch, patch_count = Batch([first], first.estimated_seconds), first.patch_count
-        if first.merge_key is not None and len(self.waiting) > 1:
+        if first.merge_key is not None and len(self.waiting) > 1 and not batch.is_long:
             candidates = [
                 job
                 for job in self.waiting[:_MERGE_SCAN_COUNT]
@@ -334,12 +356,29 @@ class FairQueue(Generic[J]):
         """Return whether one of `idle_count` idle workers would get a batch."""
         return bool(self.waiting) or self._find_joinable_batch(idle_count - 1) is not None
 
+    def _should_start_early(self) -> bool:
+        """A search's first steps occupy few workers, so they overlap with the long one before."""
+        if not self.waiting or self.waiting[0].is_delayed or self._worker_count <= 2:
+            return False
+        batches = [batch for batch in self.running if not batch.jobs[0].is_delayed]
+        return len(batches) <= _MAX_OTHER_BATCH_COUNT and all(b.is_long for b in batches)
+
     def claim_work(self, idle_count: int) -> tuple[Batch[J], bool] | None:
         """Return a batch, and whether the worker starts it. Otherwise it joins for one slice."""
-        if (batch := self._find_joinable_batch(idle_count)) is not None:
+        if not self._should_start_early() and (batch := self._find_joinable_batch(idle_count)):
             batch.worker_count += 1
             return batch, False
         return (self._start_batch(self.waiting[0], idle_count), True) if self.waiting else None
+
+    def list_other_batches(self, batch: Batch[J]) -> list[Batch[J]]:
+        """Return the batches on which a worker of `batch` works while that one has no task."""
+        if not batch.is_long:
+            return []
+        others = [b for b in self.running if b is not batch and b.is_joinable and b.is_long]
+        return others[:_MAX_OTHER_BATCH_COUNT]
+
+    def expects_ordinary_jobs(self, now: float) -> bool:
+        return now < self._ordinary_job_at + _ORDINARY_TRAFFIC_SECONDS
 
     def claim_urgent_work(self, batch: Batch[J], delayed_depth: int = 0) -> Batch[J] | None:
         """Return the jobs that the worker of `batch` runs first.
@@ -389,11 +428,12 @@ class FairQueue(Generic[J]):
             self._ordinary_usage.add_value(seconds, now)
         if batch in self.running:  # After a split, a late worker finds `first` waiting.
             self._rank_job(first, now)
-            is_new_overrun = first.open_seconds < _ALLOWED_SECONDS and len(batch.jobs) == 1
+            allowed_seconds = self._min_allowed_seconds
+            is_new_overrun = first.open_seconds < allowed_seconds and len(batch.jobs) == 1
             if is_new_overrun and first.used_seconds > first.allowed_seconds:
                 # The account's other jobs are probably as slow. They need not each prove it.
-                _set_open_seconds(first, _ALLOWED_SECONDS)
-                if first.account.open_seconds > _ALLOWED_SECONDS + _MIN_JOB_LOAD_SECONDS / 2:
+                _set_open_seconds(first, allowed_seconds)
+                if first.account.open_seconds > allowed_seconds + _ROUNDING_SECONDS:
                     self._rank_all_jobs(now)
 
     def split_batch(self, batch: Batch[J], jobs: Collection[J]) -> None:
@@ -425,7 +465,7 @@ class FairQueue(Generic[J]):
 
 def _set_open_seconds(job: Job, seconds: float) -> None:
     total_seconds, job.open_seconds = job.account.open_seconds + seconds - job.open_seconds, seconds
-    job.account.open_seconds = total_seconds if total_seconds > _MIN_JOB_LOAD_SECONDS / 2 else 0.0
+    job.account.open_seconds = total_seconds if total_seconds > _ROUNDING_SECONDS else 0.0
 
 
 def _update_cost(costs: dict[Hashable, float], workload: Hashable, sample: float) -> None:

@@ -1,7 +1,8 @@
 """One worker for each core. They share one `FairQueue`.
 
 A search runs in time slices. Between two of them, its worker may run more urgent jobs on top of
-its stack. Any other worker can join the search for a slice.
+its stack. Any other worker can join the search for a slice. Long searches get all workers in their
+order of arrival, and the next ones fill the waits between their steps.
 """
 
 from __future__ import annotations
@@ -41,8 +42,14 @@ class _Read(Job):
 class _Search:
     jobs: Sequence[SearchJob]
     cancellation: Cancellation = field(default_factory=Cancellation)
-    run_slice: Slice | None = None
+    run_slice: Slice | None = None  # of the latest kernel call
+    charged_seconds: float = 0.0  # of that call's CPU time
     is_split: bool = False
+
+    def take_kernel_seconds(self) -> float:
+        previous = self.charged_seconds
+        self.charged_seconds = self.run_slice.cpu_seconds if self.run_slice else 0.0
+        return self.charged_seconds - previous
 
     def cancel_if_abandoned(self, now: float) -> None:
         for job in self.jobs:
@@ -151,7 +158,7 @@ class ScoringWorkers:
                 self._wake_worker()
                 if not work[1]:
                     search = self._searches[work[0]]
-                    run_slice = search.run_slice
+                    run_slice = self._prepare_slice(work[0], _JOINED_SLICE_SECONDS)
         if work is None:
             wait_for_item(self._wakeups)
             self._state.busy_since = time.monotonic()
@@ -162,26 +169,35 @@ class ScoringWorkers:
             self._run_batch(work[0])
             return
         try:
-            self._run_slice(work[0], search, cast(Slice, run_slice), _JOINED_SLICE_SECONDS)
+            self._run_slice(work[0], search, run_slice)
         finally:
             with self._lock:
                 work[0].worker_count -= 1
 
-    def _charge_batch(self, batch: Batch[Job]) -> float:
+    def _charge_batch(self, batch: Batch[Job], seconds: float) -> float:
         """Call it under the lock. Return the time."""
         state, now = self._state, time.monotonic()
-        self._queue.charge_batch(batch, state.take_seconds(), now - state.busy_since, now)
+        self._queue.charge_batch(batch, seconds, now - state.busy_since, now)
         state.busy_since = now
         return now
 
+    def _prepare_slice(self, batch: Batch[Job], seconds: float) -> functools.partial[bool]:
+        """Call it under the lock."""
+        if self._queue.expects_ordinary_jobs(time.monotonic()):
+            seconds = max(min(seconds, batch.ordinary_seconds), _DELAYED_SLICE_SECONDS)
+        batches = batch, *self._queue.list_other_batches(batch)
+        run_slice, *others = (cast(Slice, self._searches[b].run_slice) for b in batches)
+        return functools.partial(run_slice, seconds, others)
+
     def _run_slice(
-        self, batch: Batch[Job], search: _Search, run_slice: Slice, seconds: float
+        self, batch: Batch[Job], search: _Search, run_slice: functools.partial[bool]
     ) -> bool:
-        is_finished = run_slice(max(min(seconds, batch.ordinary_seconds), _DELAYED_SLICE_SECONDS))
+        seconds, is_finished = self._state.take_seconds(), run_slice()
+        self._state.take_seconds()  # The kernel counts its own, since it serves several searches.
         with self._lock:
-            now = self._charge_batch(batch)
+            now = self._charge_batch(batch, seconds + search.take_kernel_seconds())
             if is_finished:
-                batch.is_joinable &= search.run_slice is not run_slice
+                batch.is_joinable &= search.run_slice is not run_slice.func
             elif len(batch.jobs) > 1 and batch.has_overrun:
                 search.is_split = True
                 search.cancellation.cancel()
@@ -190,17 +206,22 @@ class ScoringWorkers:
                 self._wake_worker()
         return is_finished
 
-    def _run_job(self, batch: Batch[Job], search: _Search, run_slice: Slice) -> None:
+    def _run_job(self, batch: Batch[Job], search: _Search, job_slice: Slice) -> None:
         """Complete one of the search's kernel calls."""
+        if batch.is_long:
+            job_slice.thread_count = min(batch.count_workers(), self.thread_count)
         with self._lock:
-            search.run_slice, batch.is_joinable = run_slice, True
+            search.run_slice, search.charged_seconds, batch.is_joinable = job_slice, 0.0, True
             self._wake_worker()
-        while not self._run_slice(batch, search, run_slice, _OWN_SLICE_SECONDS):
+            run_slice = self._prepare_slice(batch, _OWN_SLICE_SECONDS)
+        while not self._run_slice(batch, search, run_slice):
             self._run_urgent_jobs(batch)
+            with self._lock:
+                run_slice = self._prepare_slice(batch, _OWN_SLICE_SECONDS)
 
     def _end_slice(self, batch: Batch[Job], search: _Search) -> None:
         """Treat the search's work outside a kernel call like one of its slices."""
-        self._run_slice(batch, search, lambda _: False, 0.0)
+        self._run_slice(batch, search, functools.partial(bool, False))
         self._run_urgent_jobs(batch)
 
     def _run_urgent_jobs(self, batch: Batch[Job]) -> None:
@@ -253,7 +274,7 @@ class ScoringWorkers:
         is_complete = not isinstance(outcomes[0], Exception)
         with self._lock:
             del self._searches[batch]
-            finished_at = self._charge_batch(batch)
+            finished_at = self._charge_batch(batch, self._state.take_seconds())
             if search.is_split and not is_complete:
                 self._queue.split_batch(batch, [j for j in search.jobs if not j.is_cancelled])
                 return

@@ -9,6 +9,7 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
+from numba import int64
 from numpy.typing import NDArray
 
 from refbank.search.cpu.format.layout import (
@@ -35,10 +36,15 @@ from refbank.search.cpu.query.rounds import (
 from refbank.search.cpu.query.schedule import (
     FINISHED,
     NEVER,
+    SPIN_COUNT,
     add_active_threads,
+    add_cpu_time,
     claim_tasks,
     complete_tasks,
+    count_unclaimed_tasks,
     publish_step,
+    select_search,
+    wait_for_tasks,
 )
 from refbank.search.cpu.query.workspace import (
     MEMBER_WORDS,
@@ -46,7 +52,7 @@ from refbank.search.cpu.query.workspace import (
     SEARCH,
     use_slot_table,
 )
-from refbank.search.cpu.runtime.cancellation import poll_cancellation, read_clock
+from refbank.search.cpu.runtime.cancellation import poll_cancellation, read_clock, read_thread_clock
 from refbank.search.cpu.runtime.compiler import (
     compile_entry_point,
     compile_function,
@@ -67,10 +73,14 @@ START_STEP, ASSIGN_STEP, SELECT_STEP, PREPARE_STEP, SCAN_STEP, WHOLE_STEP = rang
 # For each step, the most tasks that a thread claims at once.
 CLAIM_LIMITS = 1, MEMBER_WORDS, MEMBER_WORDS, 16, BOX_LANES, 8
 ALL_GROUPS = 2**62
-CLAIM_NANOSECONDS = 1_000_000  # of the tasks that a thread with a time slice claims at once
+# A thread claims tasks for at most this share of its time slice, or only this much while it waits
+# for an earlier search.
+CLAIMS_PER_SLICE, MAX_CLAIM_NANOSECONDS, FILLING_CLAIM_NANOSECONDS = 3, 2_000_000, 300_000
+SEARCH_BYTES = SEARCH.record_dtype.itemsize
 
 _NEW_SCHEDULE = SCHEDULE.allocate(1)
-_NEW_SCHEDULE[["unclaimed", "incomplete", "task_count", "step"]] = 1, 1, 1, START_STEP
+_NEW_SCHEDULE[["unclaimed", "incomplete", "task_count", "claim_limit"]] = 1
+_NEW_SCHEDULE["step"] = START_STEP
 
 
 def create_schedule() -> NDArray[Any]:
@@ -181,37 +191,71 @@ def _search_cells(search: StructPointer, start: int, end: int) -> None:
             scan_groups(search, active, first, last, slot_count)
 
 
+@compile_in_caller
+def _run_tasks(search: StructPointer, start: int, end: int) -> None:
+    schedule, search.workspace.queries = search.schedule, search.queries
+    if schedule.step == ASSIGN_STEP:
+        assign_components(search, 64 * start, min(64 * end, schedule.open_count))
+    elif schedule.step == SELECT_STEP:
+        select_cells(search, start, end)
+    elif schedule.step != START_STEP:
+        _search_cells(search, start, end)
+
+
+@compile_inline
+def _compute_claim_time(searches: StructPointer, index: int) -> int:
+    nanoseconds = min(searches.slice_nanoseconds // CLAIMS_PER_SLICE, MAX_CLAIM_NANOSECONDS)
+    for earlier in range(index):
+        if count_unclaimed_tasks(searches[earlier].schedule) != FINISHED:
+            nanoseconds = min(nanoseconds, FILLING_CLAIM_NANOSECONDS)
+    return int(nanoseconds)
+
+
 @compile_entry_point
 def search_batch(argument: Any) -> None:
-    """Lower `distance` and set `row_id` of at most `MAX_BATCH_QUERIES` queries.
+    """Lower `distance` and set `row_id` of at most `MAX_BATCH_QUERIES` queries of each search.
 
-    Any number of threads call it with the same schedule. Each returns when the search or its time
-    slice ends, and a later call on any thread continues the search.
+    Any number of threads call it with the same schedules, and take the tasks of the first search
+    that has any. Each returns when the searches or its time slice end, and a later call on any
+    thread continues them.
     """
-    search = view_struct(argument, SEARCH)
-    schedule, search.workspace.queries = search.schedule, search.queries
-    now, stop_time, max_size = 0, NEVER, 1
-    if search.slice_nanoseconds:
-        now = read_clock()
-        stop_time = now + search.slice_nanoseconds
-    add_active_threads(schedule, 1)
+    searches, count = view_struct(argument, SEARCH), len(argument) // SEARCH_BYTES
+    now, stop_time, cpu_time = int64(0), int64(NEVER), int64(0)
+    if searches.slice_nanoseconds:
+        now, cpu_time = read_clock(), read_thread_clock()
+        stop_time = now + searches.slice_nanoseconds
+    current, max_size, poll_count = int64(0), int64(1), int64(0)
+    add_active_threads(searches.schedule, 1)
     while now < stop_time:
-        start, end = claim_tasks(search, max_size, stop_time)
-        if start == end:
+        index = select_search(searches, count)
+        if index == FINISHED:
             break
-        if schedule.step == ASSIGN_STEP:
-            assign_components(search, 64 * start, min(64 * end, schedule.open_count))
-        elif schedule.step == SELECT_STEP:
-            select_cells(search, start, end)
-        elif schedule.step != START_STEP:
-            _search_cells(search, start, end)
+        if index == count:
+            wait_for_tasks(searches, poll_count)
+            poll_count += 1
+            now = read_clock() if stop_time != NEVER and poll_count > SPIN_COUNT else now
+            continue
+        if index != current:
+            add_active_threads(searches[current].schedule, -1)
+            add_active_threads(searches[index].schedule, 1)
+            current, max_size = index, int64(1)
+        search, schedule = searches[index], searches[index].schedule
+        if poll_count and stop_time != NEVER:
+            cpu_time = read_thread_clock()
+        poll_count = int64(0)
+        start, end = claim_tasks(search, max_size)
+        if start == end:
+            continue
+        _run_tasks(search, start, end)
+        if stop_time != NEVER:
+            claimed_at, cpu_time, now = cpu_time, read_thread_clock(), read_clock()
+            add_cpu_time(schedule, cpu_time - claimed_at)
+            claim_time = _compute_claim_time(searches, index)
+            max_size = (end - start) * claim_time // (cpu_time - claimed_at + 1)
         if complete_tasks(schedule, end - start):
             task_count = 0
             while task_count == 0:
                 task_count = _plan_step(search)
             schedule.claim_limit = CLAIM_LIMITS[schedule.step]
             publish_step(schedule, task_count)
-        if stop_time != NEVER:
-            claimed_at, now = now, read_clock()
-            max_size = (end - start) * CLAIM_NANOSECONDS // (now - claimed_at + 1)
-    add_active_threads(schedule, -1)
+    add_active_threads(searches[current].schedule, -1)

@@ -31,7 +31,12 @@ from refbank.search.cpu.query.workspace import (
 )
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.compiler import compile_cached
-from refbank.search.cpu.runtime.structs import Struct, create_struct, view_struct
+from refbank.search.cpu.runtime.structs import (
+    Struct,
+    create_struct,
+    run_kernel_on_structs,
+    view_struct,
+)
 from refbank.search.cpu.runtime.threads import get_job_runner, map_in_threads, run_on_threads
 from refbank.search.cpu.runtime.tiles import request_tiles
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -180,6 +185,7 @@ class Search:
             schedule=create_schedule(),
             thread_count=thread_count,
             slice_nanoseconds=0,
+            is_awaited=False,
             subindex_count=len(scope.partitions),
             subindexes=scope.subindexes,
             sites_count=scope.sites_count,
@@ -195,7 +201,7 @@ class Search:
             deferral=deferral,
             cancellation_flags=self._cancellation.flags,
         )
-        run_slice = partial(_run_slice, search, min_sizes, threading.get_ident())
+        run_slice = _SearchSlice(search, min_sizes)
         if (run_job := get_job_runner()) is not None:
             run_job(run_slice)
         else:
@@ -277,22 +283,35 @@ def _copy_results(argument: Any, distances: Distances, row_ids: VectorIds) -> No
         distances[index] = np.inf if row_ids[index] < 0 else queries[index].distance
 
 
-def _run_slice(search: Struct, min_sizes: tuple[int, ...], owner_id: int, seconds: float) -> bool:
-    """Run the kernel for `seconds`, or for 0 to its end. Return whether the search is finished.
+class _SearchSlice:
+    """The `Slice` of one kernel call. With `seconds=0`, it runs to the end."""
 
-    Only the thread `owner_id` uses the workspace of `search`. Any other one borrows a workspace.
-    """
-    nanoseconds = int(1e9 * seconds)
-    if threading.get_ident() == owner_id:
-        own = search.replace_fields(slice_nanoseconds=nanoseconds) if nanoseconds else search
-        own.run_kernel(search_batch)
-    else:
-        sizes, workspace = acquire_workspace(min_sizes)
-        search.replace_fields(workspace=workspace, slice_nanoseconds=nanoseconds).run_kernel(
-            search_batch
-        )
-        release_workspace(sizes, workspace)
-    return is_finished(search.get_field("schedule"))
+    def __init__(self, search: Struct, min_sizes: tuple[int, ...]) -> None:
+        self._search, self._min_sizes, self._owner_id = search, min_sizes, threading.get_ident()
+        self._schedule, self.thread_count = map(search.get_field, ("schedule", "thread_count"))
+
+    @property
+    def cpu_seconds(self) -> float:
+        return float(self._schedule["cpu_nanoseconds"][0]) / 1e9
+
+    def __call__(self, seconds: float, other_jobs: Sequence[_SearchSlice] = ()) -> bool:
+        is_owner, jobs = threading.get_ident() == self._owner_id, (self, *other_jobs)
+        fields: dict[str, Struct | int] = {"slice_nanoseconds": int(1e9 * seconds)}
+        # The slots in the search's own workspace are shared, so it serves no other search.
+        if borrows := bool(other_jobs) or not is_owner:
+            min_sizes = tuple(map(max, zip(*(job._min_sizes for job in jobs), strict=True)))
+            sizes, workspace = acquire_workspace(min_sizes)
+            fields["workspace"] = workspace
+        searches = [
+            job._search.replace_fields(
+                thread_count=job.thread_count, is_awaited=is_owner and job is self, **fields
+            )
+            for job in jobs
+        ]
+        run_kernel_on_structs(search_batch, searches)
+        if borrows:
+            release_workspace(sizes, workspace)
+        return is_finished(self._schedule)
 
 
 def prepare_homes(scope: Scope, thread_count: int, cancellation: Cancellation) -> None:

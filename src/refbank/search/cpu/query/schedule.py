@@ -3,7 +3,8 @@
 A search is a sequence of steps, each of which is a range of independent tasks. The thread that
 completes a step's last task publishes the next step. A thread therefore waits only for tasks that
 are running: one that starts late joins the current step, and one that never starts is not missed.
-A thread keeps no state between tasks, so it may also leave after a time slice.
+A thread keeps no state between tasks, so it may also leave after a time slice, and take the tasks
+of another search while it would wait.
 """
 
 from __future__ import annotations
@@ -14,25 +15,22 @@ from refbank.search.cpu.query.workspace import SCHEDULE
 from refbank.search.cpu.runtime.atomics import (
     compare_and_swap,
     load_atomically,
+    relax_core,
     store_atomically,
     subtract_atomically,
 )
-from refbank.search.cpu.runtime.cancellation import (
-    poll_cancellation,
-    read_clock,
-    sleep_microseconds,
-)
+from refbank.search.cpu.runtime.cancellation import poll_cancellation, sleep_microseconds
 from refbank.search.cpu.runtime.compiler import compile_inline
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 FINISHED = -1  # in place of a step's number of tasks
 # An idle thread polls for about as long as a sleep and its wake-up cost, and then sleeps. Its
 # sleeps lengthen, because a thread that has lost its core can hold a task for a long time.
-SPIN_COUNT = 50_000
+SPIN_COUNT = 8000
 SLEEP_STEP_MICROSECONDS, MAX_SLEEP_MICROSECONDS = 20, 1000
 NEVER = 2**62  # as a time or a number of tasks
-_UNCLAIMED, _INCOMPLETE, _ACTIVE = map(
-    list(SCHEDULE.fields).index, ("unclaimed", "incomplete", "active_count")
+_UNCLAIMED, _INCOMPLETE, _ACTIVE, _CPU = map(
+    list(SCHEDULE.fields).index, ("unclaimed", "incomplete", "active_count", "cpu_nanoseconds")
 )
 
 
@@ -52,37 +50,64 @@ def count_threads(search: StructPointer) -> int:
 
 
 @compile_inline
-def claim_tasks(search: StructPointer, max_size: int, stop_time: int) -> tuple[int, int]:
-    """Return the start and end of some tasks; none once the search ends, or at `stop_time`.
+def add_cpu_time(schedule: StructPointer, nanoseconds: int) -> None:
+    subtract_atomically(_get_counter(schedule, _CPU), -nanoseconds)
+
+
+@compile_inline
+def count_unclaimed_tasks(schedule: StructPointer) -> int:
+    """Return `FINISHED` after the last step."""
+    return int(load_atomically(_get_counter(schedule, _UNCLAIMED)))
+
+
+@compile_inline
+def select_search(searches: StructPointer, count: int) -> int:
+    """Return the index of the first search with unclaimed tasks, `count` if none, or `FINISHED`."""
+    selected = FINISHED
+    for index in range(count):
+        task_count = count_unclaimed_tasks(searches[index].schedule)
+        if task_count > 0:
+            return index
+        if task_count == 0:
+            selected = count
+        elif searches[index].is_awaited:
+            return FINISHED
+    return selected
+
+
+@compile_inline
+def wait_for_tasks(search: StructPointer, poll_count: int) -> None:
+    if poll_count < SPIN_COUNT:
+        relax_core()
+    else:
+        poll_cancellation(search)
+        sleep_time = (poll_count + 1 - SPIN_COUNT) * SLEEP_STEP_MICROSECONDS
+        sleep_microseconds(min(sleep_time, MAX_SLEEP_MICROSECONDS))
+
+
+@compile_inline
+def claim_tasks(search: StructPointer, max_size: int) -> tuple[int, int]:
+    """Return the start and end of some unclaimed tasks, if there are any.
 
     Ranges shrink towards the end of a step (guided self-scheduling), so threads finish together.
     With a time slice they also start small, since the time of the step's tasks is not known yet.
     """
-    schedule, poll_count, sleep_time = search.schedule, 0, 0
-    unclaimed = _get_counter(schedule, _UNCLAIMED)
+    schedule = search.schedule
     while True:
-        count = load_atomically(unclaimed)
-        if count == FINISHED:
+        count = count_unclaimed_tasks(schedule)
+        if count <= 0:
             return 0, 0
-        if count:
-            # The other fields may be those of another step, which affects only the balance.
-            size, thread_count = count, count_threads(search)
-            if thread_count > 1:
-                size = min(count // (2 * thread_count), schedule.claim_limit)
-            if stop_time != NEVER:
-                size = min(size, max_size, 1 + 3 * (schedule.task_count - count))
-            size = 1 if schedule.task_count - count < schedule.large_task_count else max(size, 1)
-            if compare_and_swap(unclaimed, count, count - size):
-                start = schedule.task_count - count
-                return start, start + size
-        elif poll_count < SPIN_COUNT:
-            poll_count += 1
-        elif stop_time != NEVER and read_clock() >= stop_time:
-            return 0, 0
-        else:
-            poll_cancellation(search)
-            sleep_time = min(sleep_time + SLEEP_STEP_MICROSECONDS, MAX_SLEEP_MICROSECONDS)
-            sleep_microseconds(sleep_time)
+        # The other fields may be those of another step, which affects only the balance.
+        size, thread_count, start = count, count_threads(search), schedule.task_count - count
+        if thread_count > 1:
+            limit = schedule.claim_limit
+            size = min(count // (2 * thread_count), limit - start % limit)
+        if search.slice_nanoseconds:
+            size = min(size, max_size, 1 + 3 * start)
+        size = 1 if start < schedule.large_task_count else max(size, 1)
+        if compare_and_swap(_get_counter(schedule, _UNCLAIMED), count, count - size):
+            start = schedule.task_count - count
+            return start, start + size
 
 
 @compile_inline

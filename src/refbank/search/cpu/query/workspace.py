@@ -215,7 +215,7 @@ SHARED = StructType(
     coarse_codes=CPointer(int8),
     query_components=CPointer(int32),  # [sites number][query]; set for the open queries
 )
-# The progress of a search. All fields are int64; see `schedule.py` for the first six.
+# The progress of a search. All fields are int64; see `schedule.py` for the first seven.
 SCHEDULE = StructType(
     "Schedule",
     unclaimed=int64,
@@ -223,7 +223,8 @@ SCHEDULE = StructType(
     task_count=int64,
     claim_limit=int64,
     large_task_count=int64,  # The step begins with these, and they are claimed singly.
-    active_count=int64,  # threads that are in the kernel
+    active_count=int64,  # threads that work on the search
+    cpu_nanoseconds=int64,  # of the completed tasks of all time slices
     step=int64,
     round_index=int64,
     open_count=int64,
@@ -279,6 +280,7 @@ SEARCH = StructType(
     schedule=SCHEDULE,
     thread_count=int64,  # that the search expects; more may join
     slice_nanoseconds=int64,  # after which a thread leaves the kernel, or 0
+    is_awaited=int64,  # The thread leaves the kernel as soon as this search is finished.
     subindex_count=int64,
     subindexes=SUBINDEX,
     sites_count=int64,

@@ -4,10 +4,12 @@ from __future__ import annotations
 
 from typing import Any
 
+from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
 from refbank.search.cpu.runtime.compiler import compile_inline
+from refbank.search.cpu.runtime.simd import emit_call
 from refbank.search.cpu.runtime.structs import Pointer
 
 
@@ -50,6 +52,18 @@ def compare_and_swap(typing_context: Any, pointer: Any, expected: Any, value: An
         return builder.extract_value(builder.cmpxchg(*values, "acquire", "monotonic"), 1)
 
     return types.boolean(pointer, types.int64, types.int64), generate_code
+
+
+@intrinsic
+def relax_core(typing_context: Any) -> Any:
+    """Leave the core's execution units to its other hardware thread between two polls."""
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        if builder.module.triple.startswith("x86_64"):
+            emit_call(builder, "llvm.x86.sse2.pause", ir.VoidType())
+        return context.get_dummy_value()
+
+    return types.void(), generate_code
 
 
 @compile_inline

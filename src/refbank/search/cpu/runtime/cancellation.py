@@ -65,20 +65,26 @@ def sleep_microseconds(typing_context: Any, duration: Any) -> Any:
     return types.void(types.int32), generate_code
 
 
-@intrinsic
-def read_clock(typing_context: Any) -> Any:
-    """Return the monotonic time in nanoseconds. Windows runs no node, so it has no time slices."""
+def _define_clock(name: str) -> Any:
+    """Return a kernel that reads the clock `name` in nanoseconds.
+
+    Windows runs no node, so it has no time slices.
+    """
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         if sys.platform == "win32":
             return INT64(0)
         timespec = cgutils.alloca_once(builder, ir.ArrayType(INT64, 2))
-        emit_call(builder, "clock_gettime", INT32, INT32(time.CLOCK_MONOTONIC), timespec)
+        emit_call(builder, "clock_gettime", INT32, INT32(getattr(time, name)), timespec)
         fields = builder.load(timespec)
         seconds, nanoseconds = builder.extract_value(fields, 0), builder.extract_value(fields, 1)
         return builder.add(builder.mul(seconds, INT64(10**9)), nanoseconds)
 
-    return types.int64(), generate_code
+    return intrinsic(lambda typing_context: (types.int64(), generate_code))
+
+
+read_clock = _define_clock("CLOCK_MONOTONIC")
+read_thread_clock = _define_clock("CLOCK_THREAD_CPUTIME_ID")
 
 
 @compile_inline

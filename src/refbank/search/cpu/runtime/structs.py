@@ -117,6 +117,11 @@ def create_struct(struct_type: StructType, **fields: Any) -> Struct:
     return Struct(struct_type, [fields])
 
 
+def run_kernel_on_structs(kernel: Kernel, structs: Sequence[Struct]) -> None:
+    """Call an entry point with the records of all `structs`. NumPy would release the GIL."""
+    kernel(np.frombuffer(bytearray().join([struct._bytes.data for struct in structs]), np.uint8))
+
+
 def _get_address(value: Any, dtype: Any) -> Any:
     if isinstance(value, Struct):
         return value.address

@@ -5,7 +5,7 @@ from __future__ import annotations
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from refbank.system.blas import limit_blas_threads as limit_blas_threads
 from refbank.thread_pool import ThreadPool
@@ -15,9 +15,25 @@ MIN_THREAD_ROWS = 2048
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
-# Works on a job for about the given seconds, and returns whether the job is finished. Any number of
-# threads may call it, also at the same time and after the job has finished.
-Slice = Callable[[float], bool]
+
+
+class Slice(Protocol):
+    """Works on a job. Any number of threads may call it, also after the job has finished."""
+
+    thread_count: int  # that the job plans for; any number may call it
+
+    @property
+    def cpu_seconds(self) -> float:
+        """Of all threads, including those that are still in a call."""
+
+    def __call__(self, seconds: float, other_jobs: Sequence[Any] = ()) -> bool:
+        """Work for about `seconds`, and return whether the job is finished.
+
+        The thread works on the slices `other_jobs` while this job has no task for it. Only the
+        thread that has started this job then returns as soon as it is finished.
+        """
+
+
 JobRunner = Callable[[Slice], None]  # returns once one of the calls has returned True
 
 _pools = threading.local()

@@ -151,6 +151,12 @@ groups:
         annotations:
           summary: "The threshold of {{ $labels.subject }} is far from those of the other stations"
 
+      - alert: RefbankRejectRateJump
+        expr: max by (subject) (refbank_problem{kind="reject_rate_jump"})
+        labels: {severity: critical}
+        annotations:
+          summary: "Rejects have jumped, beginning with {{ $labels.subject }}; see refbank status"
+
       - alert: RefbankStationNotInspecting
         expr: max by (part_type, station) (refbank_station_uninspected_ratio) > 0.05
         for: 10m
@@ -179,7 +185,7 @@ groups:
         expr: >-
           max by (kind, subject) (refbank_problem{
           kind!~"no_quorum|group_without_.*|shard_without_.*|node_down|node_catching_up",
-          kind!~"known_defect_passes|contribution_covers_defect",
+          kind!~"known_defect_passes|contribution_covers_defect|reject_rate_jump",
           kind!~"decisions_not_backed_up|backup_follower_down|backup_failing",
           kind!~"disk_not_writable|peer_link_broken|uploads_held|station_lags_retraction",
           kind!~"station_threshold_outlying|station_not_inspecting|publication_late"})

@@ -27,6 +27,7 @@ from refbank.protocol import (
     removals,
     reviews,
     uploads,
+    verdicts,
     withdrawals,
 )
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
@@ -289,6 +290,28 @@ OPERATIONS = {
     ),
     "dismiss_defect": Operation(
         "Let the gate ignore a registered defect; return its ID.", str, evaluation.DismissalRequest
+    ),
+    "count_verdicts": Operation(
+        "Add up the stations' verdicts of the hours that overlap the time range. group_by has any "
+        "of hour, version, site and station_id, separated by commas.",
+        verdicts.VerdictCounts,
+        query=verdicts.CountQuery,
+    ),
+    "create_verdict_query": Operation(
+        "Ask the stations for their stored verdicts. request_id is a random hexadecimal number.",
+        verdicts.QueryProgress,
+        verdicts.QueryRequest,
+        verdicts.CreationQuery,
+    ),
+    "read_verdict_query": Operation(
+        "Wait up to 10 s for the pages from offset on. Repeat it until the answer has stations. A "
+        "station may repeat its verdicts under another answer_id. After 404, create a new query.",
+        verdicts.QueryProgress,
+        query=verdicts.ProgressQuery,
+    ),
+    "delete_verdict_query": Operation("End a query; return its ID. An unread one expires.", str),
+    "add_answer_page": Operation(
+        "Send a station's next page of verdicts; return its index.", int, verdicts.AnswerPage
     ),
     "list_audit_entries": Operation(
         f"List up to {PAGE_SIZE} decisions on a part type, oldest first.",

@@ -8,10 +8,12 @@ from typing import Any
 from aiohttp import web
 from generate_openapi import Content, DocumentBuilder, add_integer_formats, create_components
 
-from refbank.station.service.api import MAX_BODY_BYTES, OPERATIONS, Operation
+from refbank.station.audit.records import VerdictRecord
+from refbank.station.service.api import CURSOR_HEADER, MAX_BODY_BYTES, OPERATIONS, Operation
 from refbank.station.service.application import HEALTH_PATH
 from refbank.station.service.bodies import MAX_SPOOLED_BYTES, MULTIPART_TYPE
 from refbank.station.service.config import DEFAULT_PORT
+from refbank.station.service.messages import AuditQuery
 
 OUTPUT_PATH = Path(__file__).parents[1] / "src/refbank/station/service/openapi.json"
 ENCODING = "a .npy array, or raw floats with the parameter shape"
@@ -35,6 +37,8 @@ PARAMETER_DESCRIPTIONS = {
     "dtype": "Of a body of raw floats.",
     "part_id": "The part's ID in the audit trail.",
     "image_url": "An http or https link to the part's image, which reviewers can open.",
+    "until": "Exclusive.",
+    "cursor": f"The previous page's header {CURSOR_HEADER}, which the last page lacks.",
     "top_count": "Compute only this many of the largest distances. The outcome is the same.",
     "above_threshold_only": "Compute only the distances above the threshold. The outcome is the "
     "same, and a part that passes has the score null.",
@@ -60,7 +64,9 @@ HEALTH_OPERATION = {
 def create_operation(builder: DocumentBuilder, operation: Operation) -> dict[str, Any]:
     types = typing.get_type_hints(operation.handler)
     response = types["return"]
-    if response is web.Response:
+    if types["query"] is AuditQuery:
+        response = (list[VerdictRecord], Content("With format=csv.", "text/csv"))
+    elif response is web.Response:
         response = Content("Prometheus text.", "text/plain")
     elif response is web.StreamResponse:
         response = EXPORT

@@ -3,7 +3,10 @@
 import ast
 import graphlib
 import re
+import tomllib
 from pathlib import Path
+
+from refbank.release import RELEASE
 
 ROOT_DIRECTORY = Path(__file__).parents[1]
 SOURCE_DIRECTORY = ROOT_DIRECTORY / "src" / "refbank"
@@ -73,3 +76,8 @@ def test_links_between_documents_resolve():
                 if not target.exists() or (anchor and anchor not in list_anchors(target)):
                     broken_links.append(f"{path.name}: {link}")
     assert not broken_links, "\n".join(broken_links)
+
+
+def test_the_release_constant_matches_the_package():
+    project = tomllib.loads((ROOT_DIRECTORY / "pyproject.toml").read_text("utf-8"))["project"]
+    assert project["version"] == RELEASE, "change src/refbank/release.py too"

@@ -44,9 +44,12 @@ def test_known_defects_and_decisions_are_recorded_across_an_upgrade(tmp_path, pr
             station.wait_until_ready()
             station.calibrate_threshold(parts, 0.05, allow_young_bank=True, operator="Ana", **LIMIT)
             station.add_known_defect(parts[0] + 50, defect_id="crack", **LIMIT)
+            assert station.inspect_part(parts[0] + 50).outcome == "fail"
             sync_station()
 
             upgrade_node(0)
+            with pytest.raises(errors.ConflictError, match="before every node runs this release"):
+                client.count_verdicts("door", **LIMIT)
             with pytest.raises(errors.ConflictError, match="before every node runs this release"):
                 client.add_evaluation_part("door", rows[:4], part_id="a", label="good", **LIMIT)
             with pytest.raises(errors.ConflictError, match="reviewer"):
@@ -57,5 +60,7 @@ def test_known_defects_and_decisions_are_recorded_across_an_upgrade(tmp_path, pr
             for index in (1, 2):
                 upgrade_node(index)
             assert wait_until(sync_and_list_defects) == ["crack"]
+        rows = wait_until(lambda: client.count_verdicts("door", group_by=(), **LIMIT).rows)
+        assert [(row.pass_count, row.fail_count) for row in rows] == [(0, 1)]
         entries = client.list_audit_entries("door", **LIMIT)
         assert [entry.action for entry in entries] == ["calibration", "resize"]

@@ -28,6 +28,7 @@ STATION_CHANGES = {
         "withdrawals",
         "contributions/{contribution_id}/retraction",
         "stations/{station_id}/audit-entries",
+        "verdict-queries/{query_id}/answers/{station_id}",
         "stations/{station_id}/cancellations",
         "stations/{station_id}/defect-threshold",
         "stations/{station_id}/defects/{defect_id}",
@@ -37,6 +38,8 @@ STATION_CHANGES = {
         "replica/outage-checks",
     )
 }
+# They change nothing that is stored.
+VERDICT_QUERIES = {f"{PART_TYPE}/verdict-queries", f"{PART_TYPE}/verdict-queries/{{query_id}}"}
 REVIEWER_CHANGES = {
     f"{PART_TYPE}/{name}"
     for name in (
@@ -83,6 +86,8 @@ def test_role_reaches_only_its_endpoints(send_request, admin_client, endpoints, 
     for endpoint in endpoints:
         if "/internal/" in endpoint.path:
             assert endpoint.roles == {"node"}
+        elif endpoint.path in VERDICT_QUERIES:
+            assert endpoint.roles == {"admin", "reviewer", "reader"}
         elif endpoint.method != "GET" and endpoint.path in REVIEWER_CHANGES:
             assert endpoint.roles == {"admin", "reviewer"}
         elif endpoint.method != "GET" and endpoint.path not in STATION_CHANGES:

@@ -178,6 +178,15 @@ def test_every_operation_answers_as_described(
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("relay_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("list_station_reports", **door)
+    assert call("count_verdicts", **door, group_by="hour,site")["rows"] == []
+    call("send_station_report", {"session_id": "a1", "release": "1"}, **door, station_id="s1")
+    query = door | {
+        "query_id": call("create_verdict_query", {}, **door, request_id="1")["query_id"]
+    }
+    answer = {"answer_id": "1", "index": 0, "is_last": True, "verdicts": []}
+    call("add_answer_page", answer, **query, station_id="s1")
+    assert call("read_verdict_query", **query)["pages"] == [answer]
+    call("delete_verdict_query", **query)
     assert (
         call("check_signed_head", call("get_signed_head", **door), **door)["outcome"] == "present"
     )

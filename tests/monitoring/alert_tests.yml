@@ -143,6 +143,7 @@ tests:
       - {series: 'refbank_problem{kind="station_threshold_outlying", subject="door/s3"}', values: 1x10}
       - {series: 'refbank_problem{kind="known_defect_passes", subject="door/s4"}', values: 1x10}
       - {series: 'refbank_problem{kind="contribution_covers_defect", subject="door/0a"}', values: 1x10}
+      - {series: 'refbank_problem{kind="reject_rate_jump", subject="door/version-6"}', values: 1x10}
     promql_expr_test:
       - expr: count by (alertname, subject) (ALERTS{alertstate="firing", subject!=""})
         eval_time: 10m
@@ -152,6 +153,7 @@ tests:
           - {labels: '{alertname="RefbankStationThresholdOutlying", subject="door/s3"}', value: 1}
           - {labels: '{alertname="RefbankKnownDefectPasses", subject="door/s4"}', value: 1}
           - {labels: '{alertname="RefbankContributionCoversDefect", subject="door/0a"}', value: 1}
+          - {labels: '{alertname="RefbankRejectRateJump", subject="door/version-6"}', value: 1}
           - {labels: '{alertname="RefbankProblem", subject="b"}', value: 1}
 
   - name: only a lasting share of uninspected parts fires

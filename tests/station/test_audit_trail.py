@@ -9,6 +9,7 @@ import pytest
 
 from refbank import errors
 from refbank.cli.main import main
+from refbank.protocol.verdicts import VerdictFilter
 from refbank.station.audit import store, trail
 from refbank.station.audit.explanation import explain_verdict
 from refbank.station.audit.records import VerdictRecord
@@ -102,7 +103,7 @@ def test_files_stay_within_the_budget_and_keep_the_newest_verdicts(tmp_path):
         for start in range(0, 8000, 500):
             for index in range(start, start + 500):
                 audit.add_record(create_record(index))
-            records = audit.list_records(None, 10_000)
+            records = audit.list_records(VerdictFilter(), 10_000)
             assert sum(path.stat().st_size for path in tmp_path.iterdir()) <= budget_bytes
         audit.close()
         assert 1000 < len(records) < 8000

@@ -9,6 +9,7 @@ from unittest.mock import Mock
 import pytest
 
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.verdicts import VerdictFilter
 from refbank.station.audit import store, trail
 from refbank.station.audit.records import VerdictRecord
 from refbank.station.database import Database
@@ -63,5 +64,5 @@ def test_stored_and_queued_verdicts_are_listed_on_a_full_disk(tmp_path, monkeypa
     monkeypatch.setattr(trail.CrashLog, "append_record", Mock(side_effect=OSError(errno.ENOSPC)))
     with contextlib.closing(trail.AuditTrail(tmp_path, "door", store.MIN_BUDGET_BYTES)) as audit:
         audit.add_record(queued)
-        assert audit.list_records(None, 9) == [queued, stored]
-        assert audit.list_records("a", 9) == [stored]
+        assert audit.list_records(VerdictFilter(), 9) == [queued, stored]
+        assert audit.list_records(VerdictFilter(part_id="a"), 9) == [stored]

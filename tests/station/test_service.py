@@ -165,6 +165,14 @@ def test_verdicts_are_exact_in_each_encoding(calibrated_service, line, encode_np
     assert bounded["score"] == verdict["score"]
     records = call("/v1/verdicts", part_id="A 1/ü")
     assert [record["worst_patch_index"] for record in records] == [7, 7, 7]
+    assert call("/v1/verdicts", part_id="A 1/ü", outcome="pass") == []
+    with contextlib.closing(calibrated_service.create_connection()) as connection:
+        headers = {"Authorization": f"Bearer {calibrated_service.token_path.read_text().strip()}"}
+        connection.request("GET", "/v1/verdicts?outcome=fail&limit=4&format=csv", None, headers)
+        response = connection.getresponse()
+        assert response.read().count(b'"fail"') == 4
+    cursor = response.headers["Refbank-Next-Cursor"]
+    assert call("/v1/verdicts", outcome="fail", cursor=cursor) == records[1:]
     metrics = call("/metrics").decode()
     assert 'refbank_line_verdicts_total{outcome="fail"} 6.0' in metrics
     assert "refbank_line_floor_version 1.0" in metrics

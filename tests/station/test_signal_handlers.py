@@ -10,8 +10,9 @@ import threading
 import pytest
 
 from refbank import errors
+from refbank.protocol.verdicts import VerdictFilter
 from refbank.station import running_calls
-from refbank.station.audit.crash_log import read_all_records
+from refbank.station.audit.listing import read_page
 from refbank.station.audit.records import create_record
 from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import Calibrator
@@ -150,4 +151,5 @@ def test_an_interrupted_audit_record_affects_no_later_one(tmp_path):
     trail, record_counts = AuditTrail(tmp_path, "door", 2**30), queue.SimpleQueue()
     verdict = Verdict(outcome="not_inspected", reason="no node answered")
     threading.Thread(target=add_records, daemon=True).start()
-    assert record_counts.get(timeout=60) == len(read_all_records(tmp_path, "complete", 1000)) > 1
+    record_count = record_counts.get(timeout=60)
+    assert record_count == len(read_page(tmp_path, VerdictFilter(part_id="complete"), 1000)) > 1

@@ -13,6 +13,7 @@ from typing import Annotated, Any
 import typer
 
 from refbank.errors import InvalidInputError, RefbankError
+from refbank.release import RELEASE
 from refbank.system.paths import check_local_path
 
 # name: ("module:function or Typer group" within this package, summary)
@@ -36,6 +37,7 @@ COMMANDS = {
     "evaluate": ("evaluate:evaluate_version", "Measure detection on a version."),
     "evaluation-set": ("evaluation_set:application", "Add, list and remove labelled parts."),
     "defects": ("defects:application", "List and dismiss the stations' registered defects."),
+    "verdicts": ("verdicts:application", "Count and list the verdicts of a part type's stations."),
     "audit": ("audit:list_audit_entries", "List who decided what, when and why."),
     "credential": ("credential:application", "Issue, list and revoke credentials."),
     "simulate": ("simulate:run_simulate_command", "Drive a cluster with a synthetic fleet."),
@@ -52,7 +54,7 @@ def _skip_command() -> None:
 
 def _print_release(is_requested: bool) -> None:
     if is_requested:
-        print(f"refbank {import_module('importlib.metadata').version('refbank')}")
+        print(f"refbank {RELEASE}")
         raise typer.Exit
 
 

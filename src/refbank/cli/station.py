@@ -3,20 +3,32 @@
 from __future__ import annotations
 
 import contextlib
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
+from refbank.cli import verdicts
 from refbank.cli.options import JsonOption
-from refbank.cli.output import format_time, format_value, print_fields, print_json, redirect_summary
+from refbank.cli.output import (
+    format_time,
+    format_value,
+    print_fields,
+    print_json,
+    print_records,
+    redirect_summary,
+)
+from refbank.cli.selection import SinceOption, UntilOption, parse_selection
+from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
+from refbank.protocol.verdicts import VerdictFilter
 from refbank.server.logs import configure_logging
-from refbank.station.audit.crash_log import read_all_records
 from refbank.station.audit.explanation import Explanation, explain_verdict
-from refbank.station.audit.records import validate_part_id
+from refbank.station.audit.listing import read_page
+from refbank.station.audit.records import VerdictRecord, validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.database import DATABASE_FILE_NAME, read_stored_properties
@@ -88,6 +100,47 @@ def import_calibration(
     _print_calibration(calibration, as_json)
 
 
+@application.command("verdicts")
+def list_verdicts(
+    version: verdicts.VersionFilterOption = None,
+    outcome: verdicts.OutcomeOption = None,
+    since: SinceOption = None,
+    until: UntilOption = None,
+    part_id: verdicts.PartIdOption = None,
+    limit: Annotated[int, typer.Option(min=1, help="Most verdicts to show.")] = 100,
+    cursor: Annotated[int | None, typer.Option(min=1, help="Continue a listing.")] = None,
+    config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    state_directory: StateDirectoryOption = None,
+    as_json: JsonOption = False,
+    as_csv: verdicts.CsvOption = False,
+) -> None:
+    """List this station's stored verdicts, newest first. The station may be running."""
+    verdicts.check_formats(as_json, as_csv)
+    directory = state_directory or read_service_config(config).state_directory
+    if not (directory / DATABASE_FILE_NAME).exists() and not (directory / AUDIT_FILE_NAME).exists():
+        raise InvalidInputError(f"state_directory={directory} has no station's state")
+    times = parse_selection(None, since, until)
+    selection = create_message(
+        VerdictFilter,
+        part_id=part_id,
+        version=version,
+        outcome=outcome,
+        since=times.since,
+        until=times.until,
+    )
+    page = read_page(directory, selection, limit, cursor)
+    if as_json:
+        print_json(page)
+    elif as_csv:
+        verdicts.print_csv(VerdictRecord, page)
+    else:
+        print_records(verdicts.VERDICT_COLUMNS, page)
+    if page.next_cursor is not None:
+        print(
+            f"There are more; raise --limit, or pass --cursor {page.next_cursor}", file=sys.stderr
+        )
+
+
 def _print_explanation(explanation: Explanation) -> None:
     record = explanation.verdict
     fields: dict[str, object] = {
@@ -148,7 +201,7 @@ def explain_part(
     if not state_directory.is_dir():
         raise InvalidInputError(f"state_directory={state_directory} is not a directory")
     path = state_directory / AUDIT_FILE_NAME
-    records = read_all_records(state_directory, validate_part_id(part_id), limit)
+    records = read_page(state_directory, VerdictFilter(part_id=validate_part_id(part_id)), limit)
     if not records:
         oldest = read_records(path, None, 1, newest_first=False)
         extent = f"starts at {format_time(oldest[0].inspected_at)}" if oldest else "is empty"

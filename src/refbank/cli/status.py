@@ -78,6 +78,7 @@ def print_status(
             "Voting": lambda n: n.member.voting,
             "Shards": lambda n: sum(map(len, n.loaded_shards.values())) if n.live else None,
             "MiB": lambda n: n.resident_bytes // 2**20 or None,
+            "Release": lambda n: n.release,
         },
         status.nodes,
     )
@@ -118,6 +119,7 @@ def print_status(
                 "Threshold": lambda item: item[1].threshold,
                 "Failed": lambda item: _format_share(item[1].reject_rate),
                 "Uninspected": lambda item: _format_share(item[1].uninspected_share),
+                "Release": lambda item: item[1].release or "<=0.5.0",
                 "Reported": lambda item: format_time(item[1].reported_at),
                 "Reason": lambda item: item[1].scoring_reason,
             },

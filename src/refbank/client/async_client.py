@@ -20,6 +20,7 @@ from refbank.client.calls.records import RecordCalls
 from refbank.client.calls.reviews import ReviewCalls
 from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.stations import StationCalls
+from refbank.client.calls.verdicts import VerdictCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.client.calls.withdrawals import WithdrawalCalls
 from refbank.protocol.channels import ChannelName
@@ -38,6 +39,7 @@ class AsyncClient(
     RecordCalls,
     ReviewCalls,
     StationCalls,
+    VerdictCalls,
     PartTypeCalls,
     WithdrawalCalls,
     ScoringCalls,

@@ -80,7 +80,7 @@ class Client:
         site: str | None = None,
     ) -> None:
         self._async_client = AsyncClient(endpoints, token, ca_certificate=ca_certificate, site=site)
-        self._token, self._process_id = token.strip(), os.getpid()
+        self._token, self._process_id, self.site = token.strip(), os.getpid(), site
         self._waiting_thread_ids: set[int] = set()
         self._loop = create_event_loop()
         self._thread = threading.Thread(
@@ -241,6 +241,9 @@ class Client:
     withdraw_approval = _make_blocking(AsyncClient.withdraw_approval)
     send_station_report = _make_blocking(AsyncClient.send_station_report)
     list_station_reports = _make_blocking(AsyncClient.list_station_reports)
+    count_verdicts = _make_blocking(AsyncClient.count_verdicts)
+    list_verdicts = _make_blocking(AsyncClient.list_verdicts)
+    send_answer_page = _make_blocking(AsyncClient.send_answer_page)
     get_channel = _make_blocking(AsyncClient.get_channel)
     set_promotion_policy = _make_blocking(AsyncClient.set_promotion_policy)
     promote_version = _make_blocking(AsyncClient.promote_version)

@@ -1,6 +1,7 @@
 """Stated limits, and validation of names."""
 
 import re
+from typing import TypeGuard
 
 from refbank.errors import InvalidInputError
 
@@ -25,9 +26,13 @@ _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 _DIGEST_PATTERN = re.compile(r"[0-9a-f]{64}")
 
 
+def is_valid_name(value: object) -> TypeGuard[str]:
+    return isinstance(value, str) and _NAME_PATTERN.fullmatch(value) is not None
+
+
 def validate_name(value: object, parameter: str) -> str:
     """Return `value` if it is safe as one segment of a path, URL or metadata key."""
-    if not isinstance(value, str) or not _NAME_PATTERN.fullmatch(value):
+    if not is_valid_name(value):
         raise InvalidInputError(
             f"{parameter}={value!r:.80} is not a valid name; expected 1 to 64 ASCII letters, "
             "digits, '.', '_' or '-', starting with a letter or digit"

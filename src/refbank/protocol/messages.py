@@ -195,6 +195,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     cpu_seconds: float  # of the node and its child processes since the start
     resident_bytes: int
     can_write: bool = True  # False while writes to its data disk fail or stall
+    release: str | None = None  # None if it sent no report
 
 
 class OpenStation(msgspec.Struct, frozen=True, kw_only=True):
@@ -210,6 +211,8 @@ class OpenStation(msgspec.Struct, frozen=True, kw_only=True):
     recent_part_count: int = 0  # that the next two fields describe
     reject_rate: float | None = None  # of the parts that passed or failed
     uninspected_share: float | None = None
+    site: str | None = None  # its plant
+    release: str | None = None  # None up to release 0.5.0
 
 
 class PartTypeStatus(msgspec.Struct, frozen=True, kw_only=True):

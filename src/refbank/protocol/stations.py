@@ -9,11 +9,13 @@ from msgspec import Meta
 
 from refbank.protocol.channels import ChannelName
 from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.verdicts import StationQuery, TallyBatch
 
 REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
 MAX_REPORTED_ID_COUNT = 20
-MAX_REPORT_BYTES = 4096
+MAX_REPORT_BYTES = 4096  # without tallies, and the limit of a node of release 0.5.0
+MAX_TALLIED_REPORT_BYTES = 2**16
 MIN_REPORTED_SYNC_FAILURE_COUNT = 2  # in a row, from which the status lists a problem
 MAX_SESSION_COUNT = 8  # that a station and its collector remember
 # The largest valid residual_radius, and the default. It says that nothing bounds the patches behind
@@ -78,12 +80,24 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
         tuple[ReportedDefect, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)
     ] = ()
     sync: SyncStatus = SyncStatus()
+    release: Annotated[str, Meta(max_length=64)] | None = None  # None up to release 0.5.0
+    site: _Name | None = None  # of its client
+    tallies: TallyBatch | None = None  # Nodes keep them apart from the report.
 
 
-class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True):
+def get_site(station_id: str, report: StationReport) -> str:
+    """Return the station's plant: its client's site, or else its ID up to the first hyphen."""
+    return report.site or station_id.partition("-")[0]
+
+
+class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The newest report of one session."""
 
     station_id: str
     report: StationReport
     received_at: float  # Unix seconds
     has_concurrent_session: bool  # several open Stations report under `station_id`
+    # Only in the reply to the station: the `last_sequence` of its tallies that a majority has
+    # stored, or None while a node of release 0.5.0 remains; and the queries that it should answer.
+    confirmed_sequence: int | None = None
+    queries: tuple[StationQuery, ...] = ()

@@ -84,6 +84,8 @@ from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.workers import ScoringWorkers
 from refbank.server.station_reports import COPY_INTERVAL_SECONDS, StationReports
+from refbank.server.verdicts.counts import VerdictCounter
+from refbank.server.verdicts.queries import QUERY_REPEAT_SECONDS, VerdictQueries
 from refbank.server.workers.pool import WorkerPool
 from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile, create_directory, write_checked_file
@@ -189,10 +191,14 @@ class Node:
         )
         self.head_feed = HeadFeed(self.coordinator)
         self.blob_sender = BlobSender(lambda: workers.get_utilization() > 0.001)
-        self.station_reports = StationReports(
-            self.coordinator, self.archives, config.data_directory
+        self.verdict_counter = counter = VerdictCounter(
+            self.coordinator, self.feature_level, config.data_directory
         )
-        self.report_batches = ReportBatches(self.peers, self.station_reports)
+        self.verdict_queries = VerdictQueries(self.coordinator, counter)
+        self.station_reports = StationReports(
+            self.coordinator, self.archives, counter, config.data_directory
+        )
+        self.report_batches = ReportBatches(self.peers, self.station_reports, counter)
         self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
         self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.host.list_problems)
@@ -367,12 +373,14 @@ class Node:
             run_periodically(self.archives.delete_directories, 5.0, changed, 0.5),
         ]
         if self.rejoin is not None:
-            reports = self.station_reports.replica_reports
+            reports, queries = self.station_reports.replica_reports, self.verdict_queries
             loops += [
                 self.rejoin.run(),
                 run_periodically(functools.partial(self.rejoin.yield_leadership, peers), 1.0),
                 run_periodically(reports.save_reports, COPY_INTERVAL_SECONDS, reports.changed),
                 run_periodically(self.station_reports.copy_replica_reports, COPY_INTERVAL_SECONDS),
+                self.verdict_counter.run_loops(),
+                run_periodically(queries.announce_queries, QUERY_REPEAT_SECONDS, queries.changed),
                 run_periodically(self._announcer.announce_members, ANNOUNCEMENT_INTERVAL_SECONDS),
                 run_periodically(self._announcer.announce_removals, 3.0),
                 run_periodically(self.coordinator.confirm_catalog, CONFIRMATION_INTERVAL_SECONDS),

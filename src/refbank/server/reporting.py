@@ -22,6 +22,7 @@ from refbank.protocol.messages import (
     PartTypeStatus,
     Problem,
 )
+from refbank.release import RELEASE
 from refbank.server.cluster import keys
 from refbank.server.cluster.backups import list_backup_problems
 from refbank.server.cluster.coordinator import Coordinator
@@ -57,6 +58,7 @@ class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     problems: tuple[Problem, ...] = ()
     stations: dict[str, list[OpenStation]] = {}  # by part type
     merges: dict[str, MergeProgress] = {}  # likewise
+    release: str | None = "0.5.0"  # That one omits it, and earlier ones count as down.
 
 
 def measure_processes() -> tuple[float, int]:
@@ -137,6 +139,7 @@ class Reporter:
             problems=tuple(problem for source in self._problem_sources for problem in source()),
             stations=self._station_reports.list_open_stations() if with_stations else {},
             merges=self.list_merges(),
+            release=RELEASE,
         )
 
     async def _gather_reports(
@@ -154,8 +157,9 @@ class Reporter:
                         timeout_seconds=_REPORT_TIMEOUT_SECONDS,
                     )
                     return msgspec.json.decode(body, type=NodeReport)
-                return NodeReport(problems=(create_missing_report_problem(member.node_id),))
-            return NodeReport()
+                problem = create_missing_report_problem(member.node_id)
+                return NodeReport(problems=(problem,), release=None)
+            return NodeReport(release=None)
 
         members = self._catalog.list_members()
         return dict(zip(members, await asyncio.gather(*map(request_report, members)), strict=True))
@@ -188,6 +192,7 @@ class Reporter:
                     cpu_seconds=report.cpu_seconds,
                     resident_bytes=report.resident_bytes,
                     can_write=state is None or state.can_write,
+                    release=report.release,
                 )
             )
         loaded_shards: defaultdict[str, list[int]] = defaultdict(list)

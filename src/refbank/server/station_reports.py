@@ -25,6 +25,7 @@ from refbank.protocol.stations import (
     REPORT_INTERVAL_SECONDS,
     ReceivedReport,
     StationReport,
+    get_site,
 )
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
@@ -36,6 +37,7 @@ from refbank.server.station_problems import (
     find_threshold_problems,
     lags_retraction,
 )
+from refbank.server.verdicts.counts import VerdictCounter
 
 EXPIRY_SECONDS = 10 * REPORT_INTERVAL_SECONDS
 REPLICA_REPORTS_PATH = "/internal/replica-reports"
@@ -147,7 +149,14 @@ class ReportTable:
 class StationReports:
     """Routes each report to its part type's collector."""
 
-    def __init__(self, coordinator: Coordinator, archives: Archives, data_directory: Path) -> None:
+    def __init__(
+        self,
+        coordinator: Coordinator,
+        archives: Archives,
+        counter: VerdictCounter,
+        data_directory: Path,
+    ) -> None:
+        self._counter = counter
         self._archives, self.replica_reports = archives, ReplicaReports(data_directory)
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._tables: dict[str, ReportTable] = {}
@@ -213,11 +222,21 @@ class StationReports:
     def is_collector(self, part_type: str) -> bool:
         return self.get_collector(part_type) == self._peers.member
 
+    def collect_report(
+        self, part_type: str, station_id: str, report: StationReport
+    ) -> ReceivedReport:
+        """Keep the report on this node, and pass its tallies to the counter."""
+        state = msgspec.structs.replace(report, tallies=None)
+        received = self.get_table(part_type).add_report(station_id, state, time.time())
+        session = (self._catalog.part_types[part_type].part_type_id, station_id, report.session_id)
+        sequence = self._counter.add_batch(session, get_site(station_id, report), report.tallies)
+        return msgspec.structs.replace(received, confirmed_sequence=sequence)
+
     async def add_report(
         self, part_type: str, station_id: str, report: StationReport
     ) -> ReceivedReport:
         if (collector := self.get_collector(part_type)) == self._peers.member:
-            return self.get_table(part_type).add_report(station_id, report, time.time())
+            return self.collect_report(part_type, station_id, report)
         path = f"/internal/part-types/{part_type}/station-reports/{station_id}"
         body = await self._peers.call_peer(collector, "PUT", path, message=report)
         return msgspec.json.decode(body, type=ReceivedReport)
@@ -261,6 +280,7 @@ class StationReports:
             yield from find_station_problems(name, received, retracted_version, now, stable_version)
         for name in self._list_collected_names():
             yield from find_threshold_problems(name, self.get_table(name).list_reports(now), now)
+        yield from self._counter.list_problems(self.is_collector)
 
     def list_open_stations(self) -> dict[str, list[OpenStation]]:
         """Return the stations of the part types that this node collects."""
@@ -280,6 +300,8 @@ class StationReports:
                     recent_part_count=report.recent_part_count,
                     reject_rate=report.reject_rate,
                     uninspected_share=report.uninspected_share,
+                    site=get_site(received.station_id, report),
+                    release=report.release,
                 )
                 stations.setdefault(name, []).append(station)
         return stations

@@ -23,6 +23,7 @@ from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.heads import SignedHead, read_statement
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.stations import ReceivedReport
+from refbank.station.audit.query_responder import QueryResponder
 from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, Calibrator
 from refbank.station.cluster_binding import ClusterBinding
@@ -55,6 +56,8 @@ from refbank.station.reports import ReportSender
 from refbank.station.state_directory import has_features, open_state_directory
 from refbank.station.state_reader import StateReader
 from refbank.station.sync_status import SyncMonitor
+
+_PAGE_TIMEOUT_SECONDS = 20.0  # of an answer to a verdict query; `close` waits for one page
 
 logger = logging.getLogger(__name__)
 
@@ -145,6 +148,14 @@ class Components:
             stack.callback(self._heads.close)
             self.images = ImageInput(directory, self.bank, options.thread_count)
             stack.callback(self.images.close)
+            send_page = functools.partial(
+                client.send_answer_page,
+                part_type,
+                station_id,
+                timeout_seconds=_PAGE_TIMEOUT_SECONDS,
+            )
+            self._responder = QueryResponder(self.audit, station_id, send_page)
+            stack.callback(self._responder.close)
             self.reports = ReportSender(directory, self._send_report)
             self.calibrator = Calibrator(
                 directory, self.bank, options.max_threshold_increase, self.reports.request_report
@@ -310,12 +321,15 @@ class Components:
         self.calibrator.request_version(min(head_version, stable_version or head_version))
 
     def _send_report(self, session_id: str) -> ReceivedReport:
-        return self.state_reader.send_report(session_id, self.is_closed)
+        received = self.state_reader.send_report(session_id, self.is_closed)
+        self._responder.start_answers(() if self.is_closed else received.queries)
+        return received
 
     def mark_closed(self) -> None:
         self.is_closed = True
-        if self.paths.replica is not None:  # Otherwise the cluster takes it to be cut off.
-            self.reports.request_report()
+        self.reports.request_report()  # Otherwise the cluster takes it to be cut off.
 
     def close(self) -> None:
+        if self.audit.has_unreported_records():  # of the calls that were still running
+            self.reports.request_report()
         self._resources.close()

@@ -6,6 +6,7 @@ import dataclasses
 import time
 
 from refbank.protocol.ledger import compute_contribution_id
+from refbank.protocol.limits import is_valid_name
 from refbank.protocol.stations import (
     MAX_REPORTED_ID_COUNT,
     ReceivedReport,
@@ -13,6 +14,7 @@ from refbank.protocol.stations import (
     StationReport,
     truncate_reason,
 )
+from refbank.release import RELEASE
 from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.cluster_binding import ClusterBinding
@@ -28,7 +30,7 @@ from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.reports import ReportSender, truncate_report
+from refbank.station.reports import ReportSender, add_tallies, truncate_report
 from refbank.station.results import HeldUpload, StationState
 from refbank.station.sync_status import SyncMonitor
 
@@ -104,13 +106,17 @@ class StateReader:
             unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
             sync=self.sync_monitor.get_status(),
+            release=RELEASE,
+            site=client.site if is_valid_name(client.site) else None,
         )
-        return client.send_station_report(
-            self.bank.part_type,
-            self.station_id,
-            truncate_report(report),
-            timeout_seconds=_REPORT_TIMEOUT_SECONDS,
+        report = add_tallies(
+            truncate_report(report), self.audit.read_tallies(), self.reports.nodes_take_tallies
         )
+        received = client.send_station_report(
+            self.bank.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
+        )
+        self.audit.confirm_tallies(received.confirmed_sequence or 0)
+        return received
 
     def _compute_contribution_id(self, entry: OutboxEntry) -> str:
         return compute_contribution_id(self.bank.part_type, self.station_id, entry.digest)

@@ -32,7 +32,9 @@ from refbank.protocol.ledger import Receipt
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import RetractionRequest
 from refbank.protocol.origins import validate_image_url
-from refbank.station.audit.records import VerdictRecord, create_record, validate_part_id
+from refbank.protocol.verdicts import Outcome, VerdictFilter
+from refbank.station.audit.listing import VerdictPage
+from refbank.station.audit.records import create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES
 from refbank.station.calibration.calibrator import CalibrationOptions
 from refbank.station.calibration.part_shapes import convert_to_part
@@ -544,10 +546,31 @@ class Station:
         decisions.add_entry("defect_removal", f"defect_id={defect_id}", attribution)
 
     @_defer_close
-    def list_verdicts(self, part_id: str | None = None, *, limit: int = 100) -> list[VerdictRecord]:
-        """Return the stored verdicts of `part_id`, or of all parts, newest first."""
+    def list_verdicts(
+        self,
+        part_id: str | None = None,
+        *,
+        since: float | None = None,
+        until: float | None = None,
+        outcome: Outcome | None = None,
+        version: int | None = None,
+        limit: int = 100,
+        cursor: int | None = None,
+    ) -> VerdictPage:
+        """Return the stored verdicts that match all filters, newest first. `until` is exclusive.
+
+        If there are more than `limit`, pass the list's `next_cursor` as `cursor` for the next ones.
+        """
         self._check_open()
-        return self._components.audit.list_records(part_id, limit)
+        selection = create_message(
+            VerdictFilter,
+            part_id=validate_part_id(part_id),
+            since=since,
+            until=until,
+            outcome=outcome,
+            version=version,
+        )
+        return self._components.audit.list_records(selection, limit, cursor)
 
     @_defer_close
     def get_state(self) -> StationState:

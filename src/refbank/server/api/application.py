@@ -70,6 +70,7 @@ from refbank.server.api.slow_nodes import (
 from refbank.server.api.stations import StationApi
 from refbank.server.api.upload_queue import UploadQueue
 from refbank.server.api.uploads import QUEUED_PATHS
+from refbank.server.api.verdicts import VerdictApi
 from refbank.server.api.versions import VersionApi
 from refbank.server.api.withdrawals import WithdrawalApi
 from refbank.server.identity.poller import IDENTITY_PATH
@@ -235,6 +236,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ContributionApi,
         ReviewApi,
         StationApi,
+        VerdictApi,
         HeadApi,
         SignedRemovalApi,
         WithdrawalApi,

@@ -11,13 +11,18 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from refbank.errors import AuthenticationError, NotFoundError, RefbankError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, RefbankError
 from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.origins import Approval
 from refbank.protocol.reviews import StationReviewQuery
-from refbank.protocol.stations import MAX_REPORT_BYTES, ReceivedReport, StationReport
+from refbank.protocol.stations import (
+    MAX_REPORT_BYTES,
+    MAX_TALLIED_REPORT_BYTES,
+    ReceivedReport,
+    StationReport,
+)
 from refbank.server.api.authorization import RELAYED_REPORT_PATH, may_send_report
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -38,7 +43,13 @@ from refbank.server.api.routes import (
 from refbank.server.api.versions import Offset
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.station_ledger import read_station_changes
-from refbank.server.distribution.report_batches import BATCH_PATH, MAX_BATCH_BYTES, RelayedReport
+from refbank.server.distribution.report_batches import (
+    BATCH_PATH,
+    MAX_BATCH_BYTES,
+    REPLY_PARAMETER,
+    BatchReply,
+    RelayedReport,
+)
 from refbank.server.ingest.station_uploads import StationUploads
 from refbank.server.ingest.withdrawals import Withdrawals
 from refbank.server.node import Node
@@ -79,6 +90,16 @@ def _get_contribution_id(request: web.Request) -> str:
     return validate_name(request.match_info["contribution_id"], "contribution_id")
 
 
+async def _read_report(request: web.Request) -> StationReport:
+    report = await read_message(request, StationReport, MAX_TALLIED_REPORT_BYTES)
+    size = len(msgspec.json.encode(msgspec.structs.replace(report, tallies=None)))
+    if size > MAX_REPORT_BYTES:
+        raise InvalidInputError(
+            f"without its tallies, the report has {size} bytes; the limit is {MAX_REPORT_BYTES}"
+        )
+    return report
+
+
 class StationApi:
     def __init__(self, node: Node) -> None:
         self._node, self._reports = node, node.station_reports
@@ -100,7 +121,12 @@ class StationApi:
             Endpoint("GET", retracted, self.export_retracted_vectors, EVERYONE, "group"),
             Endpoint("GET", withdrawn, self.export_withdrawn_vectors, REMOVERS, "group"),
             Endpoint(
-                "PUT", report, self.send_station_report, CONTRIBUTORS, "group", MAX_REPORT_BYTES
+                "PUT",
+                report,
+                self.send_station_report,
+                CONTRIBUTORS,
+                "group",
+                MAX_TALLIED_REPORT_BYTES,
             ),
             Endpoint(
                 "PUT",
@@ -108,7 +134,7 @@ class StationApi:
                 self.relay_station_report,
                 CONTRIBUTORS,
                 "any",
-                MAX_REPORT_BYTES,
+                MAX_TALLIED_REPORT_BYTES,
             ),
             Endpoint("GET", REPLICA_REPORTS_PATH, self.export_replica_reports, NODES),
             Endpoint("POST", BATCH_PATH, self.collect_batch, NODES),
@@ -190,22 +216,29 @@ class StationApi:
         name = request.match_info["part_type"]
         return (await self._node.coordinator.find_part_type_by_id(name, report.part_type_id)).name
 
+    def _create_reply(self, name: str, received: ReceivedReport) -> web.Response:
+        part_type = self._node.catalog.part_types.get(name)
+        queries = self._node.verdict_queries.list_station_queries(
+            part_type.part_type_id if part_type else "", received.station_id
+        )
+        return create_json_response(msgspec.structs.replace(received, queries=queries))
+
     async def send_station_report(self, request: web.Request) -> web.Response:
         authorize_station(request, station_id := _get_station_id(request))
-        report = await read_message(request, StationReport, MAX_REPORT_BYTES)
+        report = await _read_report(request)
         name = await self._find_reported_name(request, report)
-        return create_json_response(await self._reports.add_report(name, station_id, report))
+        return self._create_reply(name, await self._reports.add_report(name, station_id, report))
 
     async def relay_station_report(self, request: web.Request) -> web.Response:
         if self._node.peers.member.group is not None:
             return await self.send_station_report(request)
         authorize_station(request, station_id := _get_station_id(request))
-        report = await read_message(request, StationReport, MAX_REPORT_BYTES)
+        report = await _read_report(request)
         token = request.headers["Authorization"].partition(" ")[2]
         item = RelayedReport(
             await self._find_reported_name(request, report), station_id, token, report
         )
-        return create_json_response(self._node.report_batches.add_report(item))
+        return self._create_reply(item.part_type, self._node.report_batches.add_report(item))
 
     def _collect_relayed_report(self, item: RelayedReport) -> ReceivedReport:
         caller = self._node.keyring.authenticate_caller(item.token, {}, ())
@@ -217,29 +250,36 @@ class StationApi:
             raise AuthenticationError(
                 f"the report on part_type={item.part_type!r} is not permitted"
             )
-        table = self._reports.get_table(item.part_type)
-        return table.add_report(item.station_id, item.report, time.time())
+        return self._reports.collect_report(item.part_type, item.station_id, item.report)
 
     async def collect_batch(self, request: web.Request) -> web.Response:
-        """Drop the reports that fail a check, and answer with the stations that share an ID."""
-        concurrent_stations = set()
+        """Drop the reports that fail a check."""
+        reply = BatchReply(set(), [])
         batch = await read_message(request, list[RelayedReport], MAX_BATCH_BYTES)
         for index, item in enumerate(batch, 1):
             with contextlib.suppress(RefbankError):
-                if self._collect_relayed_report(item).has_concurrent_session:
-                    concurrent_stations.add((item.part_type, item.station_id))
+                received, key = (
+                    self._collect_relayed_report(item),
+                    (item.part_type, item.station_id),
+                )
+                if received.has_concurrent_session:
+                    reply.concurrent_stations.add(key)
+                if sequence := received.confirmed_sequence:
+                    reply.confirmed_sequences.append(((*key, item.report.session_id), sequence))
             if index % _REPORTS_PER_ITERATION == 0:
                 await asyncio.sleep(0)
-        return create_json_response(concurrent_stations)
+        return create_json_response(
+            reply if REPLY_PARAMETER in request.query else reply.concurrent_stations
+        )
 
     async def list_station_reports(self, request: web.Request) -> web.Response:
         name = await self._find_part_type_name(request)
         return create_json_response(await self._reports.list_reports(name))
 
     async def collect_report(self, request: web.Request) -> web.Response:
-        report = await read_message(request, StationReport, MAX_REPORT_BYTES)
-        table = self._reports.get_table(await self._find_part_type_name(request))
-        return create_json_response(table.add_report(_get_station_id(request), report, time.time()))
+        report = await _read_report(request)
+        name, station_id = await self._find_part_type_name(request), _get_station_id(request)
+        return create_json_response(self._reports.collect_report(name, station_id, report))
 
     async def export_replica_reports(self, request: web.Request) -> web.Response:
         reports, peer_time = (

@@ -40,17 +40,6 @@ def read_unstored_records(directory: Path) -> list[VerdictRecord]:
     return list(logged.elements())
 
 
-def read_all_records(
-    directory: Path, part_id: str | None, limit: int, queued: list[VerdictRecord] | None = None
-) -> list[VerdictRecord]:
-    """Like `read_records`, with the unstored records too: `queued`, or else the logged ones."""
-    records = read_unstored_records(directory) if queued is None else queued
-    unstored = [record for record in records if part_id in (None, record.part_id)]
-    stored = read_records(directory / AUDIT_FILE_NAME, part_id, limit)
-    moved = set(stored)  # A running station stores records between both reads.
-    return [*(record for record in reversed(unstored) if record not in moved), *stored][:limit]
-
-
 class CrashLog:
     """Not thread-safe. Records are numbered from 1, in the order in which they are stored."""
 

@@ -5,12 +5,15 @@ from __future__ import annotations
 import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
+from refbank.protocol.verdicts import MAX_TALLY_COUNT, Tally, TallyBatch, VerdictFilter
 from refbank.station.audit.records import VerdictRecord
+from refbank.station.audit.tallies import TallyCounter
 from refbank.station.sqlite_reads import confirm_corruption, read_database
 
 AUDIT_FILE_NAME = "audit.sqlite"
@@ -19,6 +22,10 @@ MIN_BUDGET_BYTES = 2**20
 _MAX_LOG_BYTES = 2**22  # of the write-ahead log, and at most 1/8 of the budget
 _PAGE_BYTES = 4096
 _EVICTION_ROW_COUNT = 64
+_BUDGET_BYTES_PER_TALLY = 2048  # Unconfirmed tallies take at most about a twentieth of the budget.
+_TIME_MARGIN_SECONDS = 0.001  # SQLite may round a time differently.
+
+NumberedRecord = tuple[int, VerdictRecord]  # with its ID, which rises in the order of storing
 
 _SCHEMA = f"""
 BEGIN;
@@ -27,6 +34,10 @@ CREATE TABLE verdicts (record_id INTEGER PRIMARY KEY, part_id TEXT, record TEXT 
 CREATE INDEX verdicts_by_part_id ON verdicts (part_id) WHERE part_id IS NOT NULL;
 PRAGMA user_version = {AUDIT_FORMAT_VERSION};
 """
+# The tallies that the cluster may lack. Release 0.5.0 ignores this table.
+_TALLY_SCHEMA = (
+    "CREATE TABLE IF NOT EXISTS tallies (sequence INTEGER PRIMARY KEY, tally BLOB NOT NULL)"
+)
 
 
 def _read_pragma(connection: sqlite3.Connection, name: str) -> int:
@@ -36,7 +47,15 @@ def _read_pragma(connection: sqlite3.Connection, name: str) -> int:
 class AuditWriter:
     """Not thread-safe. Its methods raise `sqlite3.Error`."""
 
-    def __init__(self, path: Path, part_type: str, budget_bytes: int) -> None:
+    def __init__(
+        self, path: Path, part_type: str, budget_bytes: int, last_sequence: int = 0
+    ) -> None:
+        """Its tallies get sequences above `last_sequence`."""
+        self._counter, self._max_tally_count = (
+            TallyCounter(),
+            budget_bytes // _BUDGET_BYTES_PER_TALLY,
+        )
+        self._newest_key: tuple[int, int, int] | None = None  # of the tally with `last_sequence`
         log_bytes = min(budget_bytes // 8, _MAX_LOG_BYTES)
         # The rest is for the log, which the last transaction before a checkpoint overfills.
         self._max_page_count = (budget_bytes - 3 * log_bytes) // _PAGE_BYTES
@@ -55,6 +74,10 @@ class AuditWriter:
                     connection.execute("INSERT INTO properties VALUES (?)", (part_type,))
             found_version = _read_pragma(connection, "user_version")
             check_format_version(found_version, AUDIT_FORMAT_VERSION, str(path))
+            connection.execute(_TALLY_SCHEMA)
+            statement = "SELECT count(*), coalesce(max(sequence), 0) FROM tallies"
+            self._tally_count, stored_sequence = connection.execute(statement).fetchone()
+            self.last_sequence: int = max(last_sequence, stored_sequence)
         except BaseException:
             connection.close()
             raise
@@ -66,11 +89,33 @@ class AuditWriter:
         page_count = _read_pragma(self._connection, "page_count")
         return page_count - _read_pragma(self._connection, "freelist_count")
 
-    def append_records(self, records: Sequence[VerdictRecord]) -> None:
-        """Store `records` durably, and evict the oldest ones beyond the budget."""
+    def _delete_tallies(self, condition: str, *parameters: int) -> None:
+        statement = f"DELETE FROM tallies WHERE {condition}"
+        self._tally_count -= self._connection.execute(statement, parameters).rowcount
+
+    def _store_tally(self, tally: Tally) -> None:
+        """It supersedes the previous one if both have one key, as most do."""
+        if (key := (tally.hour, tally.series_id, tally.version)) == self._newest_key:
+            self._delete_tallies("sequence = ?", self.last_sequence)
+        self._newest_key, self.last_sequence = key, self.last_sequence + 1
+        row = (self.last_sequence, msgspec.msgpack.encode(tally))
+        self._tally_count += self._connection.execute(
+            "INSERT INTO tallies VALUES (?, ?)", row
+        ).rowcount
+        if self._tally_count > self._max_tally_count:
+            self._delete_tallies("sequence = (SELECT min(sequence) FROM tallies)")
+
+    def append_records(self, records: Sequence[VerdictRecord], confirmed_sequence: int = 0) -> None:
+        """Store and count `records` durably, and evict the oldest ones beyond the budget.
+
+        After an error, the writer must be closed.
+        """
         rows = [(record.part_id, msgspec.json.encode(record).decode()) for record in records]
         with self._connection as connection:
             connection.executemany("INSERT INTO verdicts VALUES (NULL, ?, ?)", rows)
+            self._delete_tallies("sequence <= ?", confirmed_sequence)
+            for tally in self._counter.add_records(records):
+                self._store_tally(tally)
             statement = (
                 "DELETE FROM verdicts WHERE record_id < (SELECT min(record_id) FROM verdicts) + ?"
             )
@@ -79,14 +124,14 @@ class AuditWriter:
                     break
 
 
-def _run_query(path: Path, statement: str, *parameters: object) -> list[str]:
-    """Return the first column; nothing if no station has created the file yet."""
+def _run_query(path: Path, statement: str, *parameters: object) -> list[Any]:
+    """Return the rows; none if no station has created the file yet."""
 
-    def read_rows(connection: sqlite3.Connection) -> list[str]:
+    def read_rows(connection: sqlite3.Connection) -> list[Any]:
         if (found_version := _read_pragma(connection, "user_version")) == 0:
             return []
         check_format_version(found_version, AUDIT_FORMAT_VERSION, str(path))
-        return [row[0] for row in connection.execute(statement, parameters)]
+        return connection.execute(statement, parameters).fetchall()
 
     try:
         return read_database(path, "ro", read_rows) if path.exists() else []
@@ -104,8 +149,48 @@ def read_records(
     order = "DESC" if newest_first else "ASC"
     statement = f"SELECT record FROM verdicts {condition} ORDER BY record_id {order} LIMIT ?"
     rows = _run_query(path, statement, *parameters, min(limit, 2**63 - 1))
-    return [msgspec.json.decode(row, type=VerdictRecord) for row in rows]
+    return [msgspec.json.decode(row[0], type=VerdictRecord) for row in rows]
+
+
+def read_id_range(path: Path) -> range:
+    statement = (
+        "SELECT (SELECT min(record_id) FROM verdicts), (SELECT max(record_id) FROM verdicts)"
+    )
+    first, last = next(iter(_run_query(path, statement)), (None, None))
+    return range(first or 1, (last or 0) + 1)
+
+
+def read_matching_records(
+    path: Path, selection: VerdictFilter, id_range: range, limit: int
+) -> list[NumberedRecord]:
+    """Return up to `limit` records, newest first. Some may be just outside the time range."""
+    since, until = selection.since, selection.until
+    conditions = {
+        "record_id >= ?": id_range.start,
+        "record_id < ?": id_range.stop,
+        "part_id = ?": selection.part_id,
+        "json_extract(record, '$.version') = ?": selection.version,
+        "json_extract(record, '$.outcome') = ?": selection.outcome,
+        "json_extract(record, '$.inspected_at') >= ?": since and since - _TIME_MARGIN_SECONDS,
+        "json_extract(record, '$.inspected_at') < ?": until and until + _TIME_MARGIN_SECONDS,
+    }
+    used = {condition: value for condition, value in conditions.items() if value is not None}
+    statement = (
+        f"SELECT record_id, record FROM verdicts WHERE {' AND '.join(used)} "
+        "ORDER BY record_id DESC LIMIT ?"
+    )
+    rows = _run_query(path, statement, *used.values(), limit)
+    return [(number, msgspec.json.decode(text, type=VerdictRecord)) for number, text in rows]
+
+
+def read_tallies(path: Path, after_sequence: int) -> TallyBatch | None:
+    if not _run_query(path, "SELECT name FROM sqlite_master WHERE name = 'tallies'"):
+        return None
+    statement = "SELECT sequence, tally FROM tallies WHERE sequence > ? ORDER BY sequence LIMIT ?"
+    rows = _run_query(path, statement, after_sequence, MAX_TALLY_COUNT)
+    tallies = tuple(msgspec.msgpack.decode(blob, type=Tally) for _, blob in rows)
+    return TallyBatch(rows[-1][0], tallies) if rows else None
 
 
 def read_part_type(path: Path) -> str | None:
-    return next(iter(_run_query(path, "SELECT part_type FROM properties")), None)
+    return next((row[0] for row in _run_query(path, "SELECT part_type FROM properties")), None)

@@ -10,13 +10,24 @@ import os
 import sqlite3
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
-from refbank.errors import InvalidInputError
+import msgspec
+
+from refbank.errors import InvalidInputError, RefbankError
 from refbank.forks import run_sqlite_call
-from refbank.station.audit.crash_log import CrashLog, read_all_records, read_unstored_records
-from refbank.station.audit.records import VerdictRecord, validate_part_id
-from refbank.station.audit.store import AUDIT_FILE_NAME, MIN_BUDGET_BYTES, AuditWriter
+from refbank.protocol.verdicts import TallyBatch, VerdictFilter
+from refbank.station.audit.crash_log import CrashLog, read_unstored_records
+from refbank.station.audit.listing import VerdictPage, read_page, scan_records
+from refbank.station.audit.records import VerdictRecord
+from refbank.station.audit.store import (
+    AUDIT_FILE_NAME,
+    MIN_BUDGET_BYTES,
+    AuditWriter,
+    NumberedRecord,
+    read_tallies,
+)
 from refbank.station.disk_worker import DiskWorker, StalledDiskError
 from refbank.station.sqlite_reads import confirm_corruption
 from refbank.system.conditions import InterruptibleCondition
@@ -26,6 +37,7 @@ _MAX_QUEUED_COUNT = 100_000  # 14 hours at 2 parts a second
 _TRANSACTION_RECORD_COUNT = 32  # bounds the pages that one transaction adds to the log
 _RETRY_DELAY_SECONDS = 1.0
 _FLUSH_TIMEOUT_SECONDS = 10.0
+_REPORT_FLUSH_TIMEOUT_SECONDS = 1.0
 _APPEND_TIMEOUT_SECONDS = 0.05  # An append takes microseconds, unless the file system is blocked.
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
@@ -48,6 +60,8 @@ class AuditTrail:
         self._log_writer = DiskWorker("log a verdict")
         self._changed, self._is_stopping = InterruptibleCondition(), False
         self._stored_count, self._process_id = 0, os.getpid()
+        self._last_sequence = self._confirmed_sequence = 0  # of the tallies
+        self._reported_count = 0  # `_stored_count` at the last `read_tallies`
         self.dropped_count = 0  # records that found the queue full
         self.error: str | None = None  # why the last write failed
         self._thread = threading.Thread(target=self._run_loop, name="refbank-audit", daemon=True)
@@ -86,20 +100,44 @@ class AuditTrail:
             with self._changed:  # Only now, so that the append does not compete with the sync.
                 self._changed.notify_all()
 
-    def list_records(self, part_id: str | None, limit: int) -> list[VerdictRecord]:
-        """Return the newest records first, after a wait for those that are queued."""
-        if limit < 1:
-            raise InvalidInputError(f"limit={limit}; expected at least 1")
+    def _flush_queue(self, timeout_seconds: float) -> list[VerdictRecord]:
+        """Wait until the queued records are stored, and return those that are queued then."""
         with self._changed:
             expected_count = self._stored_count + len(self._queue)
             self._changed.wait_for(
-                lambda: self._stored_count >= expected_count or self.error, _FLUSH_TIMEOUT_SECONDS
+                lambda: self._stored_count >= expected_count or self.error, timeout_seconds
             )
-            queued = list(self._queue)
-        return read_all_records(self._path.parent, validate_part_id(part_id), int(limit), queued)
+            return list(self._queue)
+
+    def list_records(
+        self, selection: VerdictFilter, limit: int, cursor: int | None = None
+    ) -> VerdictPage:
+        queued = self._flush_queue(_FLUSH_TIMEOUT_SECONDS)
+        return read_page(self._path.parent, selection, limit, cursor, queued)
+
+    def scan_records(
+        self, selection: VerdictFilter, batch_size: int
+    ) -> Iterator[list[NumberedRecord]]:
+        queued = self._flush_queue(_FLUSH_TIMEOUT_SECONDS)
+        return scan_records(self._path.parent, selection, batch_size, None, queued)
+
+    def has_unreported_records(self) -> bool:
+        return self._stored_count + len(self._queue) > self._reported_count
+
+    def read_tallies(self) -> TallyBatch | None:
+        """Return the oldest unconfirmed tallies, or None if there are none or the disk fails."""
+        self._flush_queue(_REPORT_FLUSH_TIMEOUT_SECONDS)
+        self._reported_count = self._stored_count
+        with contextlib.suppress(RefbankError, OSError, msgspec.DecodeError):
+            return read_tallies(self._path, self._confirmed_sequence)
+        return None
+
+    def confirm_tallies(self, sequence: int) -> None:
+        self._confirmed_sequence = max(self._confirmed_sequence, sequence)
 
     def _close_writer(self) -> None:
         if self._writer is not None:
+            self._last_sequence = self._writer.last_sequence
             run_sqlite_call(self._writer.close)
             self._writer = None
 
@@ -115,11 +153,15 @@ class AuditTrail:
         try:
             if self._writer is None:
                 self._writer = run_sqlite_call(
-                    AuditWriter, self._path, self._part_type, self._budget_bytes
+                    AuditWriter,
+                    self._path,
+                    self._part_type,
+                    self._budget_bytes,
+                    max(self._last_sequence, self._confirmed_sequence),
                 )
-            run_sqlite_call(self._writer.append_records, records)
-        except sqlite3.Error as error:
-            self._close_writer()
+            run_sqlite_call(self._writer.append_records, records, self._confirmed_sequence)
+        except Exception as error:
+            self._close_writer()  # It has counted the records.
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
             if code in _CORRUPTION_CODES and confirm_corruption(self._path):
                 self._rename_corrupt_files()

@@ -18,6 +18,7 @@ from typing import IO, Any, Literal
 import msgspec
 from aiohttp import web
 
+from refbank.protocol.csv_records import encode_csv
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.server.api.requests import check_body_size, read_body
 from refbank.station.audit.records import VerdictRecord
@@ -39,6 +40,7 @@ from refbank.station.service.threads import CallThreads
 from refbank.station.station import Station
 
 MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES
+CURSOR_HEADER = "Refbank-Next-Cursor"  # absent on the last page of verdicts
 TEMPORARY_PREFIX = "export-"  # of directories in the state directory
 
 
@@ -103,13 +105,20 @@ class StationApi:
             return verdict
         return dataclasses.replace(verdict, distances=None, vector_ids=None, is_upper_bound=None)
 
-    async def list_verdicts(
-        self, _: web.Request, query: messages.AuditQuery
-    ) -> list[VerdictRecord]:
+    async def list_verdicts(self, _: web.Request, query: messages.AuditQuery) -> web.Response:
         """List the stored verdicts, newest first."""
-        return await self.threads.run_call(
-            self.station.list_verdicts, query.part_id, limit=query.limit
-        )
+
+        def create_response() -> web.Response:
+            options = msgspec.structs.asdict(query)
+            is_csv, page = options.pop("format") == "csv", self.station.list_verdicts(**options)
+            return web.Response(
+                body=encode_csv(VerdictRecord, page) if is_csv else msgspec.json.encode(page),
+                content_type="text/csv" if is_csv else "application/json",
+                charset="utf-8" if is_csv else None,
+                headers={CURSOR_HEADER: str(page.next_cursor)} if page.next_cursor else None,
+            )
+
+        return await self.threads.run_call(create_response)
 
     async def add_approved_patches(
         self, request: web.Request, query: messages.ApprovalQuery

@@ -2,13 +2,15 @@
 
 from __future__ import annotations
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.verdicts import Outcome, Time, Version
 from refbank.station.service.bodies import ArrayQuery
 from refbank.station.station import DEFAULT_WITHDRAWAL_REASON, INSPECTION_TIMEOUT_SECONDS
 
@@ -79,7 +81,13 @@ class WithdrawalQuery(TimeoutQuery, frozen=True, kw_only=True):
 
 class AuditQuery(Query, frozen=True, kw_only=True):
     part_id: str | None = None
+    since: Time | None = None
+    until: Time | None = None
+    outcome: Outcome | None = None
+    version: Version | None = None
     limit: Annotated[int, Meta(ge=1, le=10_000)] = 100
+    cursor: Annotated[int, Meta(ge=1, le=MAX_SEQUENCE)] | None = None
+    format: Literal["json", "csv"] = "json"
 
 
 class Approval(msgspec.Struct, frozen=True):

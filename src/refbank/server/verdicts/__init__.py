@@ -1,0 +1,1 @@
+"""The verdicts of the fleet: their counts, jumps in rejects, and queries to the stations."""

@@ -1,0 +1,162 @@
+"""The state of one verdict query: who should answer, and what has arrived. No I/O."""
+
+from __future__ import annotations
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+import msgspec
+
+from refbank.errors import ConflictError, InvalidInputError
+from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport
+from refbank.protocol.verdicts import (
+    HOUR_SECONDS,
+    MAX_QUERY_VERDICT_COUNT,
+    AnswerPage,
+    CountQuery,
+    CountRow,
+    QueryRequest,
+    StationAnswer,
+)
+
+MAX_ANSWER_BYTES = 2**28  # of one query
+_MAX_PAGE_COUNT = 200_000  # of one query
+_SILENCE_SECONDS = 3 * REPORT_INTERVAL_SECONDS  # after which a query does not wait for a station
+_LIMIT_ADVICE = "narrow the query by time, version, outcome or station"
+
+
+def create_count_query(request: QueryRequest) -> CountQuery:
+    """Return the query for the whole hours within the range of `request`."""
+    since, until = request.since, request.until
+    return CountQuery(
+        group_by="station_id",
+        version=request.version,
+        since=since and math.ceil(since / HOUR_SECONDS) * HOUR_SECONDS,
+        until=until and until // HOUR_SECONDS * HOUR_SECONDS,
+    )
+
+
+def count_reported_verdicts(request: QueryRequest, rows: Iterable[CountRow]) -> dict[str, int]:
+    """Return the selected verdicts of each station, and refuse more than a query may list."""
+    counts = {}
+    for row in rows:
+        if row.station_id is not None and request.selects_station(row.station_id):
+            totals = (row.pass_count, row.fail_count, row.not_inspected_count)
+            by_outcome = dict(zip(("pass", "fail", "not_inspected"), totals, strict=True))
+            counts[row.station_id] = by_outcome[request.outcome] if request.outcome else sum(totals)
+    if (count := sum(counts.values())) > MAX_QUERY_VERDICT_COUNT:
+        raise InvalidInputError(
+            f"the query selects {count} verdicts; the limit is {MAX_QUERY_VERDICT_COUNT}, so "
+            f"{_LIMIT_ADVICE}"
+        )
+    return counts
+
+
+@dataclass
+class _Answer:
+    page_count: int = 0
+    verdict_count: int = 0
+    is_complete: bool = False
+
+
+@dataclass
+class _Station:
+    awaited_count: int = 0  # of answers: one for each PC that is open under its ID
+    cause: str = "it is closed or cut off"  # of a missing answer
+
+
+class QueryAnswers:
+    def __init__(
+        self,
+        request: QueryRequest,
+        reported_counts: Mapping[str, int],
+        last_hours: Mapping[str, int],
+        reports: Iterable[ReceivedReport],
+        now: float,
+    ) -> None:
+        """A recently active station without a report is awaited, since the collector may be new."""
+        self.request, self._reported_counts = request, reported_counts
+        self.pages: list[msgspec.Raw] = []
+        self.byte_count = self._verdict_count = 0
+        self._answers = defaultdict[str, dict[str, _Answer]](dict)  # by station and answer ID
+        self._refused_ids: set[str] = set()
+        stations = defaultdict[str, _Station](_Station)
+        for received in reports:
+            station, report = stations[received.station_id], received.report
+            if report.release is None and not report.is_closed:
+                station.cause = "it runs release 0.5.0 or an earlier one"
+            elif not report.is_closed and now - received.received_at < _SILENCE_SECONDS:
+                station.awaited_count += 1
+        for station_id, hour in last_hours.items():
+            stations.setdefault(station_id, _Station(int(hour + 1 >= now // HOUR_SECONDS)))
+        self._stations = {k: v for k, v in stations.items() if request.selects_station(k)}
+        self._awaited_ids = {k for k, v in self._stations.items() if v.awaited_count}
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether no further answer is expected."""
+        return not self._awaited_ids
+
+    def _has_answered(self, station_id: str) -> bool:
+        count = sum(answer.is_complete for answer in self._answers[station_id].values())
+        return count >= max(self._stations[station_id].awaited_count, 1)
+
+    def add_page(self, station_id: str, page: AnswerPage, free_bytes: int) -> None:
+        if not self.request.selects_station(station_id):
+            raise InvalidInputError(f"the query does not select station_id={station_id!r}")
+        if any(verdict.station_id != station_id for verdict in page.verdicts):
+            raise InvalidInputError(f"each verdict must have station_id={station_id!r}")
+        answer = self._answers[station_id].get(page.answer_id, _Answer())
+        if page.index < answer.page_count:
+            return
+        if page.index > answer.page_count or answer.is_complete:
+            raise ConflictError(f"index={page.index} does not continue answer_id={page.answer_id}")
+        self._stations.setdefault(station_id, _Station())
+        encoded = msgspec.json.encode(page)
+        if (
+            len(encoded) > min(MAX_ANSWER_BYTES - self.byte_count, free_bytes)
+            or self._verdict_count + len(page.verdicts) > MAX_QUERY_VERDICT_COUNT
+            or len(self.pages) >= _MAX_PAGE_COUNT
+        ):
+            self._refused_ids.add(station_id)
+            self._awaited_ids.discard(station_id)
+            raise InvalidInputError("the query has reached the limit of its size")
+        self.pages.append(msgspec.Raw(encoded))
+        self.byte_count += len(encoded)
+        self._verdict_count += len(page.verdicts)
+        self._answers[station_id][page.answer_id] = _Answer(
+            page.index + 1, answer.verdict_count + len(page.verdicts), page.is_last
+        )
+        if self._has_answered(station_id):
+            self._awaited_ids.discard(station_id)
+        else:
+            self._awaited_ids.add(station_id)
+
+    def _find_error(self, station_id: str) -> str | None:
+        answers = self._answers[station_id].values()
+        if self._has_answered(station_id):
+            count = sum(answer.verdict_count for answer in answers if answer.is_complete)
+            if count >= self._reported_counts.get(station_id, 0):
+                return None
+            return "it has evicted or lost some of these verdicts, or its PC was replaced"
+        if station_id in self._refused_ids:
+            return f"its answer exceeds the limit of the list's size; {_LIMIT_ADVICE}"
+        if answers or self._stations[station_id].awaited_count:
+            return f"it did not answer in full within {self.request.timeout_seconds:g} s"
+        return f"it did not answer: {self._stations[station_id].cause}"
+
+    def list_stations(self) -> list[StationAnswer]:
+        return [
+            StationAnswer(
+                station_id=station_id,
+                verdict_count=max(
+                    (answer.verdict_count for answer in self._answers[station_id].values()),
+                    default=0,
+                ),
+                reported_count=self._reported_counts.get(station_id, 0),
+                error=self._find_error(station_id),
+            )
+            for station_id in sorted(self._stations)
+        ]

@@ -67,7 +67,7 @@ def wait_until_exported(endpoint, token, expected):
     return samples
 
 
-@pytest.mark.parametrize("path", ["/", "/dashboard.js", "/dashboard.css", "/metrics"])
+@pytest.mark.parametrize("path", ["/", "/console.js", "/console.css", "/metrics"])
 def test_monitoring_needs_a_reader_credential(cluster, token, path):
     station_token = cluster.create_client().create_credential("station", "p01-s01").token
     for refused_token in ("", station_token):

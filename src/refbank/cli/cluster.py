@@ -64,7 +64,7 @@ def _print_cluster(directory: ClusterDirectory, as_json: bool) -> None:
     print(f"Administrator's client configuration: {config_path}")
     if config_path != DEFAULT_CONFIG.absolute():
         print("Pass it to other commands with --config, or set REFBANK_CONFIG.")
-    print(f"Status page: {status_page} (its password is the token in that file)")
+    print(f"Console: {status_page} (its password is the token in that file)")
 
 
 def _attach_nodes(directory: ClusterDirectory) -> list[NodeProcess]:

@@ -13,6 +13,7 @@ from importlib import resources
 from aiohttp import BasicAuth, hdrs, web
 
 from refbank.errors import AuthenticationError
+from refbank.server.api.requests import CREDENTIAL_KEY
 from refbank.server.api.routes import READERS, REMOVERS, REVIEWERS, Endpoint
 
 _CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
@@ -102,10 +103,13 @@ def adapt_refusal(
     response. So the console's requests get a Bearer challenge, and so does a refused password,
     unless the user has asked to sign in or out.
     """
-    needs_dialog = not _is_console_request(request)
+    needs_dialog = request.method == "GET" and not _is_console_request(request)
     if request.path == "/" and "text/html" in request.headers.get(hdrs.ACCEPT, ""):
         is_signed_out = _SIGN_OUT_COOKIE in request.cookies or not read_token(request)
-        notice = "You are signed out." if is_signed_out else f"The token was refused: {error}"
+        reason = str(error)
+        if CREDENTIAL_KEY in request and request[CREDENTIAL_KEY].role not in READERS:
+            reason = f"a {request[CREDENTIAL_KEY].role}'s token cannot open the console"
+        notice = "You are signed out." if is_signed_out else f"The token was refused: {reason}"
         response.text = _REFUSAL_PAGE.format(notice=html.escape(notice))
         response.headers.update({**_PAGE_HEADERS, "Content-Type": "text/html; charset=utf-8"})
         response.del_cookie(_SIGN_OUT_COOKIE)

@@ -1,0 +1,352 @@
+"""A reviewer completes each job in the console of a real cluster."""
+
+import contextlib
+import http.server
+import itertools
+import re
+import threading
+import time
+
+import msgspec
+import numpy as np
+import pytest
+from playwright.sync_api import Error, expect
+
+from refbank import Station
+from refbank.errors import HeldForReviewError
+from refbank.protocol.stations import StationReport
+from refbank.protocol.verdicts import COUNTER_COUNT, HOUR_SECONDS, Tally, TallyBatch
+from refbank.testing.waiting import wait_until
+
+MARKUP = '<img src=x onerror="alert(1)"> & "Größe"'
+SCORING_NODE = 3
+NUMBERS = itertools.count(1)
+
+
+class Bank:
+    """A new part type with one healthy contribution."""
+
+    def __init__(self, client):
+        self.client, self.name = client, f"door-{next(NUMBERS)}"
+        self.path, self._rng = f"/part-types/{self.name}", np.random.default_rng(0)
+        client.create_part_type(self.name, dimension=8, capacity=5000)
+        self.first_id = self.publish_rows("p01-s01", self.sample_rows(400))
+
+    def sample_rows(self, count, gain=1):
+        return (gain * self._rng.normal(size=(count, 8))).astype(np.float32)
+
+    def publish_rows(self, station_id, rows):
+        options = {"station_id": station_id, "sequence": next(NUMBERS), "skip_review": True}
+        receipt = self.client.submit_contribution(self.name, rows, **options)
+        self.version = self.client.wait_until_published(receipt)
+        return receipt.contribution_id
+
+    def hold_upload(self, station_id):
+        rows, sequence = self.sample_rows(100, 1000), next(NUMBERS)
+        with pytest.raises(HeldForReviewError) as caught:
+            self.client.submit_contribution(
+                self.name, rows, station_id=station_id, sequence=sequence
+            )
+        return caught.value.contribution_id
+
+    def list_held_ids(self):
+        return [item.contribution_id for item in self.client.list_held_contributions(self.name)]
+
+    def list_decisions(self):
+        entries = self.client.list_audit_entries(self.name)
+        return [(entry.action, entry.reason) for entry in entries if entry.author == "a-reviewer"]
+
+    def get_stable(self):
+        return self.client.get_channel(self.name, "stable")
+
+
+@pytest.fixture
+def bank(admin_client):
+    return Bank(admin_client)
+
+
+def test_a_held_upload_is_inspected_approved_and_retracted(
+    console, page, shared_cluster, bank, tmp_path
+):
+    url = 'http://images.plant-7.example/A.png?q="><b>'
+    with Station(bank.client, bank.name, station_id="p07-s03", state_directory=tmp_path) as station:
+        patches = bank.sample_rows(100, 1000)
+        station.add_approved_patches(patches, part_id=MARKUP, operator="Ana", image_url=url)
+        assert station.sync_contributions() == []
+    (identifier,) = bank.list_held_ids()
+    requested_urls = []
+    page.on("request", lambda request: requested_urls.append(request.url))
+
+    console.sign_in(shared_cluster, index=SCORING_NODE, role="reviewer", part_types=[bank.name])
+    console.find_problems("uploads_held").get_by_role("link").click()
+    expect(console.find_cells("held uploads", "Station")).to_have_text(["p07-s03"])
+    expect(console.find_cells("held uploads", "Why")).to_contain_text(["unlike the accepted rows"])
+    console.click_link(identifier[:8])
+    expect(console.find_cells("approved parts", "Part")).to_have_text([MARKUP])
+    link = page.get_by_role("link", name="Open on images.plant-7.example")
+    expect(link).to_have_attribute("href", "http://images.plant-7.example/A.png?q=%22%3E%3Cb%3E")
+    expect(link).to_have_attribute("rel", "noopener noreferrer")
+
+    console.submit_decision("Approve…", "  ")
+    expect(page.locator("dialog textarea:invalid")).to_be_focused()
+    page.keyboard.type(MARKUP)
+    console.wait_for_refreshes()
+    assert bank.list_held_ids() == [identifier]
+    page.keyboard.press("Tab")
+    page.keyboard.press("Enter")
+    console.wait_for_outcome("Approved 1 upload.")
+    expect(console.find_fact("State")).to_have_text("in the bank")
+    expect(link).to_be_visible()
+
+    console.submit_decision("Retract…", "it shows a crack")
+    expect(console.find_fact("First version without it")).to_have_text(re.compile(r"^\d+$"))
+    assert bank.client.get_contribution(bank.name, identifier).retracted_version
+    assert bank.list_decisions() == [("approval", MARKUP), ("retraction", "it shows a crack")]
+
+    page.get_by_label("Cluster").get_by_role("link", name="Audit log").click()
+    page.get_by_role("searchbox").fill("a-reviewer")
+    reasons = console.find_cells("audit entries", "Reason")
+    expect(reasons).to_have_text(["it shows a crack", MARKUP])
+    console.assert_fits_every_width()
+    assert page.locator("main img").count() == 0
+    assert all("127.0.0.1" in item for item in requested_urls)
+
+
+def test_a_plants_uploads_are_rejected_on_a_phone(console, page, shared_cluster, bank):
+    accepted_id = bank.publish_rows("p07-s01", bank.sample_rows(50))
+    rejected_ids = [bank.hold_upload(f"p07-s0{index}") for index in (1, 2)]
+    kept_ids = [bank.hold_upload("p08-s01")]
+    page.set_viewport_size({"width": 390, "height": 800})
+    console.sign_in(shared_cluster, "/held", role="reviewer")
+    page.get_by_role("searchbox").fill(f"p07- {bank.name}")
+    page.get_by_role("button", name="Reject these 2 uploads").click()
+    kept_ids.append(bank.hold_upload("p07-s03"))  # The reviewer has not seen it.
+    expect(console.find_cells("held uploads", "Upload")).to_have_count(3)
+    page.get_by_label("Reason").fill("not divided by 255")
+    page.get_by_label("Also retract the 1 contribution").check()
+    page.get_by_role("button", name="Reject", exact=True).click()
+    console.wait_for_outcome("Rejected 2 uploads.")
+    assert bank.list_held_ids() == kept_ids
+    assert bank.client.get_contribution(bank.name, accepted_id).retraction
+    assert not bank.client.get_contribution(bank.name, bank.first_id).retraction
+    console.open_view(f"{bank.path}/contributions/{rejected_ids[0]}")
+    expect(console.find_fact("State")).to_have_text("rejected")
+    expect(console.find_fact("Reason")).to_have_text("not divided by 255")
+
+
+def test_a_failed_decision_says_so_and_only_its_rest_is_repeated(
+    console, page, shared_cluster, bank
+):
+    def fail_second_request(route):
+        paths.append(route.request.url.split("/")[-2])
+        route.abort() if len(paths) == 2 else route.continue_()
+
+    identifiers, paths = [bank.hold_upload(f"s{index}") for index in range(3)], []
+    page.route("**/approval?*", fail_second_request)
+    console.sign_in(shared_cluster, f"{bank.path}/held", role="reviewer")
+    console.submit_decision("Approve these 3 uploads", "a new lens")
+    dialog = page.get_by_role("dialog")
+    expect(dialog).to_contain_text("1 of 3 requests succeeded")
+    expect(dialog).to_contain_text("It may have been applied")
+    bank.client.reject_contribution(bank.name, identifiers[1], reason="a colleague was faster")
+    dialog.get_by_role("button", name="Approve").click()
+    expect(dialog).to_contain_text("2 of 3 requests succeeded")
+    expect(dialog).to_contain_text("a colleague was faster")
+    assert paths == [identifiers[index] for index in (0, 1, 1, 2)]
+    page.keyboard.press("Escape")
+    expect(page.locator("main")).to_contain_text("No upload awaits a review.")
+
+
+def test_a_candidate_is_compared_repaired_and_promoted(console, page, shared_cluster, bank):
+    client, name = bank.client, bank.name
+    for index in range(5):
+        client.add_evaluation_part(name, bank.sample_rows(20), part_id=f"G-{index}", label="good")
+    defects = {"crack": bank.sample_rows(2) + 20, MARKUP: bank.sample_rows(2) - 20}
+    for text, patches in defects.items():
+        client.add_evaluation_part(
+            name, patches, part_id=text, label="defective", defect_class=text
+        )
+    console.sign_in(shared_cluster, f"{bank.path}/release", role="reviewer")
+    console.submit_decision("Switch to manual", "complaint 311")
+    console.wait_for_outcome("The policy is manual.")
+    stable_version, view = bank.get_stable().version, page.locator("main")
+
+    console.open_view("/")
+    culprit_id = bank.publish_rows("p04-s02", defects[MARKUP])
+    console.click_link("Part types to promote")
+    page.locator(f'tr[data-key="{name}"] [data-label="Unpromoted"] a').click()
+    expect(view).to_contain_text("The gate blocks. 1 protected defect would pass.")
+    expect(console.find_cells("blocking defects", "Defect")).to_have_text([MARKUP])
+    found = page.locator('tr[data-key="Defects found"] td')
+    expect(found).to_have_text(["2 of 2 (100.0%)", "1 of 2 (50.0%)", "worse"])
+    expect(console.find_cells("changed verdicts", "Change")).to_have_text(["now missed"])
+    expect(console.find_cells("contributions", "Station")).to_have_text(["p04-s02"])
+    expect(page.locator(".scores circle")).to_have_count(14)
+    console.assert_fits_every_width()
+    console.submit_decision("Promote version", "by mistake")
+    expect(page.locator("dialog input:invalid")).to_be_focused()
+    page.get_by_role("button", name="Cancel").click()
+
+    console.find_cells("blocking defects", "Covered by").get_by_role("link").click()
+    console.submit_decision("Retract…", "a defect was approved")
+    console.wait_for_outcome("Retracted.")
+    repaired_version = client.wait_until_retracted(name, culprit_id)
+    page.go_back()
+    expect(view).to_contain_text("The gate blocks.")  # The URL has kept the candidate.
+    console.click_link(f"Compare version {repaired_version}")
+    expect(view).to_contain_text("The gate passes.")
+    expect(found).to_have_text(["2 of 2 (100.0%)", "2 of 2 (100.0%)", ""])
+    assert bank.get_stable().version == stable_version
+
+    bank.publish_rows("p04-s02", defects["crack"])
+    expect(view).to_contain_text("There is a newer version.")
+    console.submit_decision(f"Promote version {repaired_version}", "validated on line 4")
+    console.wait_for_outcome(f"Version {repaired_version} of {name} is promoted.")
+    assert bank.get_stable().version == repaired_version
+
+    expect(console.find_cells("blocking defects", "Defect")).to_have_text(["crack"])
+    console.submit_decision(f"Promote version {bank.version}", "released", option=True)
+    expect(console.find_fact("Promoted")).to_contain_text("by a-reviewer: released")
+    actions = [action for action, _ in bank.list_decisions()]
+    assert actions == ["promotion_policy", "retraction", "promotion", "promotion"]
+
+
+def test_a_defect_that_is_protected_after_the_comparison_blocks_the_promotion(
+    console, page, shared_cluster, bank
+):
+    client, name, defect = bank.client, bank.name, bank.sample_rows(2) + 20
+    client.set_promotion_policy(name, "manual")
+    stable_version = bank.version
+    bank.publish_rows("p04-s02", defect)
+    console.sign_in(shared_cluster, f"{bank.path}/release", role="reviewer")
+    expect(page.locator("main")).to_contain_text("The gate has nothing to check")
+    page.get_by_role("button", name="Promote version").click()
+    client.add_evaluation_part(name, bank.sample_rows(20), part_id="G-1", label="good")
+    client.add_evaluation_part(name, defect, part_id="A-1042", label="defective")
+    page.get_by_label("Reason").fill("nothing to check")
+    page.get_by_role("button", name="Promote", exact=True).click()
+    expect(page.get_by_role("dialog")).to_contain_text("would pass: A-1042")
+    expect(page.locator("main")).to_contain_text("The gate blocks.")
+    assert bank.get_stable().version == stable_version
+
+
+def test_a_suspension_is_shown_beside_the_gate(console, page, shared_cluster, bank):
+    channel = msgspec.to_builtins(bank.get_stable()) | {"is_suspended": True}
+    page.route("**/channels/stable", lambda route: route.fulfill(json=channel))
+    console.sign_in(shared_cluster, f"{bank.path}/release", role="reviewer")
+    expect(page.locator("main")).to_contain_text("Promotions are suspended.")
+    with page.expect_request("**/promotion-policy") as request:
+        console.submit_decision("Resume auto", "the defects are registered again")
+    assert request.value.post_data_json["policy"] == "auto"
+    console.wait_for_outcome("The policy is auto.")
+
+
+def test_a_jump_in_rejects_is_traced_to_its_plant_version_and_hour(
+    console, page, shared_cluster, bank
+):
+    def report_counts(station_id, *fail_counts):
+        """Each of the last three hours has 1,000 parts. The last one is on version 2."""
+        tallies = []
+        for age, version, count in zip((2, 1, 0), (1, 1, 2), fail_counts, strict=True):
+            counters = (1000 - count, count, *[0] * (COUNTER_COUNT - 2))
+            tallies.append(Tally(hour - age, 1, version, counters))
+        report = StationReport(session_id="a", tallies=TallyBatch(1, tuple(tallies)))
+        bank.client.send_station_report(bank.name, station_id, report)
+
+    def expect_rates(heading, keys, rates):
+        table = f"reject rates by {heading.lower()}"
+        expect(console.find_cells(table, heading)).to_have_text(keys)
+        expect(console.find_cells(table, "Rejected")).to_have_text(rates)
+
+    hour = int(time.time() // HOUR_SECONDS)
+    for station_id in ("p01-s01", "p02-s01", "p03-s01"):
+        report_counts(station_id, 20, 20, 20)
+    report_counts("p04-s01", 25, 25, 310)
+    console.sign_in(shared_cluster, part_types=[bank.name])
+    console.find_problems("reject_rate_jump").get_by_role("link").click()
+    expect_rates("Version", ["2", "1"], ["31.0%", "2.5%"])
+    hours = page.get_by_role("img", name="Reject rate by hour").locator(".column:has(rect + rect)")
+    expect(hours).to_contain_text(["2.5%, 25 of 1,000", "2.5%, 25 of 1,000", "31.0%, 310 of 1,000"])
+    heights = [float(mark.get_attribute("height")) for mark in hours.locator("rect + rect").all()]
+    assert heights[2] / heights[0] == pytest.approx(310 / 25)
+
+    console.click_link("Plant p04")  # It removes the filter.
+    expect_rates("Plant", ["p04", "p01", "p02", "p03"], ["12.0%", "2.0%", "2.0%", "2.0%"])
+    console.assert_fits_every_width()
+    page.locator('[data-key="Rejects by version"] summary').click()
+    console.find_cells("reject rates by version", "Version").get_by_text("2").click()
+    expect_rates("Plant", ["p04", "p01", "p02", "p03"], ["31.0%", "2.0%", "2.0%", "2.0%"])
+    console.click_link("p04-s01")
+    expect(console.find_fact("Parts")).to_have_text("3,000")
+    page.get_by_label("Cluster").get_by_role("link", name="Reject rates").click()
+    expect_rates("Part type", [bank.name], ["4.5%"])
+
+
+def test_a_reader_inspects_and_cannot_decide(console, page, shared_cluster, bank):
+    identifier = bank.hold_upload("s1")
+    console.sign_in(shared_cluster, f"{bank.path}/contributions/{identifier}")
+    expect(page.locator("main")).to_contain_text("The upload does not name its parts.")
+    for name in ("Approve…", "Reject…"):
+        expect(page.get_by_role("button", name=name)).to_be_disabled()
+    page.get_by_role("button", name="Reject…").evaluate("button => button.onclick()")
+    page.get_by_label("Reason").fill("test")
+    page.get_by_role("button", name="Reject", exact=True).click()
+    expect(page.get_by_role("dialog")).to_contain_text("role='reader' may not call PUT")
+    assert bank.list_held_ids() == [identifier]
+
+
+def test_only_web_links_are_clickable_whatever_a_node_sends(console, page, shared_cluster, bank):
+    urls = ["javascript:alert(1)", " JavaScript:alert(1)//http://a", "data:text/html,a", "/v1/a"]
+    approvals = [{"batch_id": index, "image_url": url} for index, url in enumerate(urls)]
+    page.route("**/approvals", lambda route: route.fulfill(json=approvals))
+    console.sign_in(shared_cluster, f"{bank.path}/contributions/{bank.first_id}")
+    images = console.find_cells("approved parts", "Image")
+    expect(images).to_have_text(urls)
+    assert images.get_by_role("link").count() == 0
+
+
+@contextlib.contextmanager
+def serve_empty_page():
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Type", "text/html")
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}/"
+        finally:
+            server.shutdown()
+
+
+def test_another_site_cannot_decide_with_the_reviewers_credential(
+    console, page, shared_cluster, bank
+):
+    url = f"{shared_cluster.endpoints[0]}/v1{bank.path}/retractions"
+    body = f'{{"reason": "test", "contribution_ids": ["{bank.first_id}"]}}'
+    script = """([url, body, options]) =>
+        fetch(url, { method: "POST", body, credentials: "include", ...options })"""
+    console.sign_in(shared_cluster, role="reviewer")
+    expect(page.locator("#summary")).to_be_visible()
+    with serve_empty_page() as other_site:
+        page.goto(other_site)
+        with pytest.raises(Error, match="Failed to fetch"):  # The preflight is refused.
+            page.evaluate(script, [url, body, {"headers": {"X-Requested-With": "refbank-console"}}])
+        page.evaluate(script, [url, body, {"mode": "no-cors"}])
+    assert not bank.client.get_contribution(bank.name, bank.first_id).retraction
+
+
+def test_signing_out_makes_the_browser_forget_the_token(console, page, shared_cluster):
+    def read_status_code():
+        script = "fetch('/v1/status', { headers: { 'X-Requested-With': 'refbank-console' } })"
+        return other_tab.evaluate(f"{script}.then((response) => response.status)")
+
+    console.sign_in(shared_cluster, role="reviewer")
+    other_tab = page.context.new_page()
+    other_tab.goto(f"{shared_cluster.endpoints[0]}/health")
+    assert read_status_code() == 200
+    page.get_by_role("button", name="Sign out").click()
+    wait_until(lambda: read_status_code() == 401)
+    assert page.context.cookies() == []

@@ -13,14 +13,57 @@ have never run together.
 
 ## The smallest cluster that answers it
 
-The virtual machines have 4 GiB for each core, and a disk of 24 GB. Their network is a software tunnel
-on their own cores.
+The virtual machines have 4 GiB for each core, and a disk of 24 GB. **Their traffic goes through software
+tunnels on their own cores, and their processors differ:** the first three were Zen 4 and the large runs
+had Zen 5, whose hosts stole from nothing to half of a machine's time. Every figure is from one run.
+
+I first planned 48 scoring machines of 8 cores, 48 load machines, and storage machines of 2 cores. A run
+on three machines refuted that for 3 core-hours. One tunnel carries at most 270 MB/s, and at 300 parts/s
+it dropped packets until half of the parts timed out. 8 GB of memory never finished a merge of 2M rows.
 
 | Role | Arithmetic | Machines |
 | --- | --- | --- |
-| Scoring | 14,400 parts/s x (8 ms in the node + 4 ms in the tunnel) = 173 busy cores, and a machine holds 100 ms below half of its cores. About 300 replicas x 2.5 GB = 750 GB of memory and of disk | 48 of 8 cores |
-| Storage | 100 banks x 4.7 GB x 3 copies = 1.4 TB, so a group holds 4 banks | 78 of 2 or 3 cores; 8 for the busiest banks |
-| Load | 14,400 parts/s x about 6 ms for the client, TLS and the tunnel = 86 busy cores, which must not queue | 48 of 4 cores |
+| Scoring | At most 150 parts/s for each tunnel. 14,400 x 12 ms with the tunnel is 173 busy cores, and a machine holds 100 ms below half of its cores | 96 of 4 cores |
+| Storage | 100 banks x 4.7 GB x 3 copies = 1.4 TB, so a group of three holds 4 banks | 72 of 4 cores, and 6 of 8 for the busiest banks and the five voters |
+| Load | At most 100 parts/s for each tunnel | 72 of 2 cores, and the 72 smaller storage machines |
 
-A first run on three machines checks the figures for one machine of each role. A bank of 10M rows needs
-23 GB on one disk, so it is left out.
+A bank of 10M rows needs 23 GB on one disk, so it is left out. One bank of real features has 496,000 rows,
+rounded to float16 for the transfer, and 24 parts/s.
+
+## The first run
+
+`benchmarks/scenarios/target-fleet.toml` with the product of ecfd8deb, reported by `benchmarks.fleet.report`. Busy
+part types had their replicas configured, 293 in all. **It had only 556 of the 3,000 small part types, 129
+of them with rows and none with traffic:** creating them ran at 4 a second, and I stopped it. Six of the
+144 load machines had not finished checking their answers at the end, so latencies cover 96% of the parts.
+None of 11,379 patches differed from a float64 scan, and each part's repeated answers were identical.
+
+The limits take the tunnel as the hardware. Shares are of the machines' core time, up to the 90% mark.
+
+| Phase | Result | Limit, and how it is counted | Half; 90%; last | Computing; sending; disk; waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Start of 174 nodes | 12 s | About 3 s: imports and cached kernels | 5; 6; 12 s, by machine | Not sampled | Not examined |
+| Upload of 100 x 2M rows; the second 50 start at 60 s | 366 s | 31 s: a storage node receives 8.2 GB | 126; 189; 366 s, by bank | Storage machines, for this and the next two: 35%; 17%; under 1%; 42% idle, for other steps of the same bank, and 7% stolen | Its group merged it three times at once, and filled a disk |
+| Merge | A median of 75 s for a bank | 6 s: 23 core-seconds of indexing on 4 cores | 222; 322; 385 s | Merge workers waited 1.1 s for a core for each 0.8 s that they ran | 91 banks restarted a step at a higher priority, and 21 had duplicate merges |
+| Distribution and loading | All published after 389 s; medians of 32 s to the group and 59 s to the replicas | 80 s for the whole fill: a storage node sends 21 GB | 284; 339; 389 s | Scoring machines: 9%; 7%; under 1%; 79% idle, for the storage nodes' blobs | Waiting for the merge |
+| Scoring, 14,400 parts/s, with 1.3 versions a second | **p50 28 ms, p99 142 ms** (target 100); 1 of 1.1M refused | 10 ms: 3 to send 819 kB, a round trip of 2, and 5.4 of search | A typical part; the slowest 1% have a mean of 497 ms | Scoring machines: 28%; 20%; under 1%; 46% idle, and 5% stolen | A host stole over 15% of the sender's or the node's second: 19% of the parts, and 72% of the late ones. The others have a p99 of 95 ms |
+| The highest rate | 22,500 parts/s served of 28,800 | 31,700: 96 tunnels | | 77% busy, 7% stolen | Nodes' rates range from a third to 1.7 times the mean |
+| 7,200 uploads of 1,000 rows at once | All published after 170 s | About 60 s: three nodes send about 1 GB to each of 44 replicas | Acknowledged 8; 17; 54 s. Published 30; 50; 170 s | The busiest groups: 53% idle | The busiest bank has 1,390 uploads: 106 s to a replicated draft, merged twice at once, and 64 s to its replicas |
+
+| Where a part's time went, ms | Load process | Client's probes and earlier attempts | Network, with TLS | Node's queue and search |
+| --- | --- | --- | --- | --- |
+| Typical | 1.2 | 1.5 | 15.7 | 9.4 |
+| Slowest 1% | 75 | 102 | 292 | 28 |
+
+A scoring machine spends 12.8 ms on a part: 5.5 in the search, 1.3 to decrypt and answer, 0.7 in the rest of the
+node, and 5.3 in the tunnel and the kernel. So the steady state is the tunnel's and the hosts', not refbank's.
+
+| Beyond it, in the same run | p99, ms | Refused |
+| --- | --- | --- |
+| A scoring node and a voter are killed, and a scoring node is paused for 15 s | 178; 223 in the worst 10 s | 188, all from one load machine |
+| All 7,200 stations restart, and resume after 5 s | 180 | 0 |
+| The storm of uploads | 187 | 247, from two load machines that also merged |
+| 21,600 parts/s | Refusals; p50 78 | 6% |
+| 28,800 parts/s | Refusals; p50 320 | 22%; 30 s later the p99 was 230 again |
+| An idle bank with 2 replicas gets 1,440 parts/s for 70 s | Timeouts | **92%, and it never got a third replica** |
+| The real bank, in the steady state | 125; p50 46 | 0 |

@@ -27,7 +27,7 @@ from refbank.simulation.recordings import (
 )
 from refbank.simulation.scenario import Scenario, format_station_id
 from refbank.simulation.schedule import assign_part_types, schedule_parts
-from refbank.simulation.workloads import DEFECT_PATCH_COUNT, load_workload
+from refbank.simulation.workloads import DEFECT_PATCH_COUNT, format_extractor_id, load_workload
 from refbank.vectors import Vectors
 
 _SAMPLED_PATCHES_PER_PART = 8
@@ -124,7 +124,7 @@ class _ScoringLoad:
                 scenario.format_part_type(station.part_type_index),
                 pool[pool_index],
                 top_count=scenario.top_count,
-                extractor_id=load_workload(scenario, station.part_type_index).extractor_id,
+                extractor_id=format_extractor_id(scenario),
                 timeout_seconds=scenario.timeout_seconds,
             )
             outcome = Outcome.SERVED

@@ -52,8 +52,8 @@ async def _sample_usage(run: Run) -> list[UsageSample]:
     return samples
 
 
-def _run_usage_sampling(run: Run, is_first_machine: bool) -> list[UsageSample]:
-    return uvloop.run(_sample_usage(run)) if is_first_machine else []
+def _run_usage_sampling(run: Run) -> list[UsageSample]:
+    return uvloop.run(_sample_usage(run))
 
 
 def _check_sample(
@@ -86,7 +86,8 @@ def simulate_fleet(
     """Drive filled part types with this machine's stations, and check the sampled answers.
 
     Args:
-        process_count: scoring processes; uploads run in one more.
+        process_count: scoring processes; uploads run in one more, as does the first machine's
+            sampling of the servers' usage.
         start_at: Unix time at which the warm-up ends; by default, as soon as possible.
         station_tokens: by station ID; other stations score with the token of `config`.
         report_seconds: called often with the time since the start of the measurement.
@@ -95,10 +96,11 @@ def simulate_fleet(
     slices = [stations[index::process_count] for index in range(min(process_count, len(stations)))]
     with contextlib.ExitStack() as stack:
         # Each pool has one process, which keeps its parts between the two calls.
-        pools = [stack.enter_context(create_process_pool(1)) for _ in range(len(slices) + 2)]
+        shares = [*slices, range(0), *[range(0)] * (machine_index == 0)]
+        pools = [stack.enter_context(create_process_pool(1)) for _ in shares]
         preparations = [
             pool.submit(prepare_pools, scenario, indices)
-            for pool, indices in zip(pools, [*slices, range(0), range(0)], strict=True)
+            for pool, indices in zip(pools, shares, strict=True)
         ]
         for preparation in preparations:
             preparation.result()
@@ -110,13 +112,14 @@ def simulate_fleet(
             )
         run = Run(scenario, config, start_at, machine_count, station_tokens or {})
         scorings = [pools[i].submit(run_scoring, run, indices) for i, indices in enumerate(slices)]
-        uploads = pools[-2].submit(run_uploads, run, stations)
-        usage = pools[-1].submit(_run_usage_sampling, run, machine_index == 0)
-        futures: list[Future[Any]] = [*scorings, uploads, usage]
+        uploads = pools[len(slices)].submit(run_uploads, run, stations)
+        usages = [pool.submit(_run_usage_sampling, run) for pool in pools[len(slices) + 1 :]]
+        futures: list[Future[Any]] = [*scorings, uploads, *usages]
         while not all(future.done() for future in futures):
             report_seconds(run.get_seconds())
             time.sleep(_POLL_INTERVAL_SECONDS)
     recording = merge_recordings([uploads.result(), *(future.result()[0] for future in scorings)])
-    recording.machine_indices, recording.usage = [machine_index], usage.result()
+    recording.machine_indices = [machine_index]
+    recording.usage = [sample for usage in usages for sample in usage.result()]
     _check_sample(recording, [a for f in scorings for a in f.result()[1]], config, process_count)
     return recording

@@ -22,7 +22,7 @@ from refbank.simulation.processes import Run, create_async_client, create_proces
 from refbank.simulation.recordings import Recording, UploadRecord
 from refbank.simulation.scenario import Scenario, format_station_id
 from refbank.simulation.schedule import Upload, assign_part_types, count_replicas, schedule_uploads
-from refbank.simulation.workloads import load_workload
+from refbank.simulation.workloads import format_extractor_id, load_workload
 
 _FILL_TIMEOUT_SECONDS = 7200.0
 # One process cannot keep up with more connections. The wait for a slot counts as staleness.
@@ -74,7 +74,10 @@ def fill_part_types(
         for index in part_type_indices:
             name, workload = scenario.format_part_type(index), load_workload(scenario, index)
             part_type = client.create_part_type(
-                name, workload.dimension, scenario.capacity, extractor_id=workload.extractor_id
+                name,
+                workload.dimension,
+                scenario.capacity,
+                extractor_id=workload.extractor_id,
             )
             settings = msgspec.structs.replace(
                 part_type.settings, replica_count=replica_counts[index], sites=scenario.sites
@@ -142,7 +145,7 @@ class _UploadLoad:
             vectors,
             station_id=format_station_id(upload.station_index),
             sequence=sequence,
-            extractor_id=load_workload(run.scenario, part_type_index).extractor_id,
+            extractor_id=format_extractor_id(run.scenario),
             timeout_seconds=PUBLICATION_TIMEOUT_SECONDS,
         )
         acknowledgement_seconds = freshness_seconds = None

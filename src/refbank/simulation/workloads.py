@@ -35,7 +35,7 @@ class MixtureWorkload:
     def __init__(self, scenario: Scenario, part_type_index: int) -> None:
         self._scenario = scenario
         self._mixture = Mixture(scenario.profile, part_type_index, scenario.seed)
-        self.dimension, self.extractor_id = DIMENSION, f"{scenario.profile}-seed-{scenario.seed}"
+        self.dimension, self.extractor_id = DIMENSION, format_extractor_id(scenario)
 
     def create_fill_contribution(self, station_index: int) -> Vectors:
         return self._mixture.sample_patches(self._scenario.fill_row_count, station_index, 0)
@@ -69,7 +69,7 @@ class FileWorkload:
         self._scenario = scenario
         self._normal, self._defective = _load_images(normal_file), _load_images(defective_file)
         image_count, patch_count, self.dimension = self._normal.shape
-        self.extractor_id = f"features-seed-{scenario.seed}"
+        self.extractor_id = format_extractor_id(scenario)
         fill_row_count = scenario.fill_contribution_count * scenario.fill_row_count
         fill_image_count = -(-fill_row_count // patch_count)
         if fill_image_count + 2 > image_count:
@@ -101,7 +101,11 @@ class FileWorkload:
         return convert_to_rows(np.array(self._normal[rng.choice(self._part_images)]))
 
 
-@functools.lru_cache(maxsize=128)
+def format_extractor_id(scenario: Scenario) -> str:
+    return f"{'features' if scenario.normal_file else scenario.profile}-seed-{scenario.seed}"
+
+
+@functools.lru_cache(maxsize=8)  # A mixture takes 13 MB.
 def load_workload(scenario: Scenario, part_type_index: int) -> Workload:
     if scenario.normal_file is not None and scenario.defective_file is not None:
         return FileWorkload(scenario, scenario.normal_file, scenario.defective_file)

@@ -43,7 +43,7 @@ The limits take the tunnel as the hardware. Shares are of the machines' core tim
 | Phase | Result | Limit, and how it is counted | Half; 90%; last | Computing; sending; disk; waiting | Why the last were last |
 | --- | --- | --- | --- | --- | --- |
 | Start of 174 nodes | 12 s | About 3 s: imports and cached kernels | 5; 6; 12 s, by machine | Not sampled | Not examined |
-| Upload of 100 x 2M rows; the second 50 start at 60 s | 366 s | 31 s: a storage node receives 8.2 GB | 126; 189; 366 s, by bank | Storage machines, for this and the next two: 35%; 17%; under 1%; 42% idle, for other steps of the same bank, and 7% stolen | Its group merged it three times at once, and filled a disk |
+| Upload of 100 x 2M rows; the second 50 start at 60 s | 366 s | 31 s: a storage node receives 8.2 GB | 126; 189; 366 s, by bank | Storage machines, for this and the next two: 36%; 16%; under 1%; 42% idle, for other steps of the same bank, and 7% stolen | Its group merged it twice at once, and filled a disk |
 | Merge | A median of 75 s for a bank | 6 s: 23 core-seconds of indexing on 4 cores | 222; 322; 385 s | Merge workers waited 1.1 s for a core for each 0.8 s that they ran | 91 banks restarted a step at a higher priority, and 21 had duplicate merges |
 | Distribution and loading | All published after 389 s; medians of 32 s to the group and 59 s to the replicas | 80 s for the whole fill: a storage node sends 21 GB | 284; 339; 389 s | Scoring machines: 9%; 7%; under 1%; 79% idle, for the storage nodes' blobs | Waiting for the merge |
 | Scoring, 14,400 parts/s, with 1.3 versions a second | **p50 28 ms, p99 142 ms** (target 100); 1 of 1.1M refused | 10 ms: 3 to send 819 kB, a round trip of 2, and 5.4 of search | A typical part; the slowest 1% have a mean of 497 ms | Scoring machines: 28%; 20%; under 1%; 46% idle, and 5% stolen | A host stole over 15% of the sender's or the node's second: 19% of the parts, and 72% of the late ones. The others have a p99 of 95 ms |
@@ -62,8 +62,8 @@ node, and 5.3 in the tunnel and the kernel. So the steady state is the tunnel's 
 | --- | --- | --- |
 | A scoring node and a voter are killed, and a scoring node is paused for 15 s | 178; 223 in the worst 10 s | 188, all from one load machine |
 | All 7,200 stations restart, and resume after 5 s | 180 | 0 |
-| The storm of uploads | 187 | 247, from two load machines that also merged |
+| The storm of uploads | 187 | 247, from two load machines that were also storage machines |
 | 21,600 parts/s | Refusals; p50 78 | 6% |
-| 28,800 parts/s | Refusals; p50 320 | 22%; 30 s later the p99 was 230 again |
+| 28,800 parts/s | Refusals; p50 320 | 22%; 10 s after its end, the p99 was 230 again |
 | An idle bank with 2 replicas gets 1,440 parts/s for 70 s | Timeouts | **92%, and it never got a third replica** |
 | The real bank, in the steady state | 125; p50 46 | 0 |

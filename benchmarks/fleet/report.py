@@ -1,6 +1,6 @@
 """Prints where the time of a run on many machines went.
 
-    python -m benchmarks.fleet.report MACHINE_DIRECTORY... --period steady 0 80 --period storm 300 410
+    python -m benchmarks.fleet.report MACHINE_DIRECTORY... --period fill -400 -50 --period all 0 80
 
 Each machine's directory has `samples.log` from `benchmarks.fleet.sample_machine`, and as applicable
 its node's `node.log` and the recording of `refbank simulate` that `--recording` names. Times are
@@ -117,10 +117,10 @@ def print_parts(recording, start, end):
     if not len(parts := recording.parts[is_selected]):
         return
     exchanges = recording.exchanges[is_selected]
-    latencies = compute_percentiles(compute_latencies_ms(parts))
+    latencies = compute_percentiles(milliseconds := compute_latencies_ms(parts))
     print(
         f"  {len(parts) / (end - start):.0f} parts/s: p50 {latencies.p50:.0f}, p99 "
-        f"{latencies.p99:.0f} ms; {(compute_latencies_ms(parts) > 100).mean():.2%} late or refused, "
+        f"{latencies.p99:.0f} ms; {(milliseconds > 100).mean():.2%} late or refused, "
         f"{(parts['outcome'] != Outcome.SERVED).sum()} refused, "
         f"{(exchanges['attempt_count'] > 1).mean():.2%} sent again"
     )

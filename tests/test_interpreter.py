@@ -6,6 +6,7 @@ import weakref
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
 from refbank.interpreter import IS_FREE_THREADED, PollingLock
 from refbank.testing.waiting import wait_until
@@ -19,6 +20,12 @@ def test_no_module_of_a_node_enables_the_gil():
     )
     output = subprocess.check_output([sys.executable, "-c", code], text=True)
     assert output.strip() == str(not IS_FREE_THREADED)
+
+
+@pytest.mark.parametrize("module", ["server.main", "banks.subtask_worker", "station"])
+def test_no_thread_is_the_first_to_use_a_lazy_module_of_numpy(module):
+    code = f"import refbank.{module}, numpy; assert {{'ma', 'random'}} <= vars(numpy).keys()"
+    subprocess.run([sys.executable, "-c", code], check=True)
 
 
 def test_array_that_an_idle_thread_created_is_freed():

@@ -7,6 +7,11 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 import numpy as np
+
+# NumPy imports these on first use, which Numba causes too. A second thread that uses one at the end
+# of that import gets a RecursionError.
+import numpy.ma
+import numpy.random
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 

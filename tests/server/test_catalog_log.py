@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -15,6 +15,7 @@ from refbank.server.cluster import administration, catalog_log, keys, part_types
 from refbank.server.cluster.audit_records import Attribution
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.reporting import Reporter
 from refbank.storage.sqlite_store import SqliteStore
 
 MEMBER = Member(node_id="n", url="http://n")
@@ -160,6 +161,75 @@ async def test_the_limit_refuses_a_new_part_type_but_no_restored_one(
         await part_types.create_part_type(node, "b", request)
     await part_types.create_part_type(node, "c", request, restored_id="c")
     assert node.catalog.part_types.keys() == {"a", "c"}
+
+
+async def create_concurrently(store, connect_node, names, capacity, feature_level=FEATURE_LEVEL):
+    """Return each name's outcome and the number of writes. All nodes read before any writes."""
+    nodes = [connect_node(store, f"catalog-{index}") for index in range(len(names))]
+    await nodes[0].write_catalog({}, {keys.FEATURE_LEVEL: b"%d" % feature_level})
+    barrier, writers = asyncio.Barrier(len(nodes)), []
+
+    async def create_part_type(node, name):
+        async def write_catalog(*arguments, **options):
+            writers.append(node)
+            if writers.count(node) == 1:
+                await barrier.wait()
+            return await Coordinator.write_catalog(node, *arguments, **options)
+
+        node.write_catalog = write_catalog
+        request = PartTypeRequest(dimension=256, capacity=capacity)
+        return await part_types.create_part_type(node, name, request)
+
+    outcomes = await asyncio.gather(*map(create_part_type, nodes, names), return_exceptions=True)
+    return outcomes, len(writers)
+
+
+@pytest.mark.parametrize(
+    ("capacity", "feature_level", "has_conflicts"),
+    [(2000, FEATURE_LEVEL, False), (2_000_000, FEATURE_LEVEL, True), (2000, 2, True)],
+)
+async def test_concurrent_creations_of_small_part_types_do_not_conflict(
+    store, connect_node, capacity, feature_level, has_conflicts
+):
+    names = list("abcdef")
+    created, count = await create_concurrently(store, connect_node, names, capacity, feature_level)
+    assert [part_type.name for part_type in created] == names
+    assert (count > len(names)) == has_conflicts
+
+
+async def test_only_one_of_several_concurrent_spellings_is_created(store, connect_node):
+    outcomes, _ = await create_concurrently(store, connect_node, ["door", "Door", "DOOR."], 2000)
+    assert sum(isinstance(outcome, InvalidInputError) for outcome in outcomes) == 2
+    assert len((await store.transact(reads=[keys.PART_TYPES])).records) == 1
+
+
+async def test_a_failed_write_is_announced_to_no_other_node(store, connect_node):
+    node, other, key = connect_node(store), connect_node(store, "other"), keys.DEMANDS + "p"
+    members = [MEMBER, Member(node_id="m", url="http://m")]
+    await node.write_catalog({}, {keys.MEMBERS: msgspec.json.encode(members)})
+    await write_demand(other, "p")
+    node.peers.get_state, node.peers.call_peer = Mock(), AsyncMock(return_value=b"")
+    assert not (await node.write_catalog({key: 0}, {key: b"{}"})).succeeded
+    node.peers.call_peer.assert_not_called()
+    await write_demand(node, "q")
+    node.peers.call_peer.assert_called_once()
+
+
+@pytest.mark.parametrize(("failing_key", "has_quorum"), [(keys.TAILS, True), (None, False)])
+async def test_tails_that_take_too_long_are_no_loss_of_quorum(
+    store, connect_node, failing_key, has_quorum
+):
+    node = connect_node(store)
+    await part_types.create_part_type(node, "a", PartTypeRequest(dimension=4))
+
+    async def transact(reads):
+        if failing_key in (None, *reads):
+            raise UnavailableError("no etcd member answered in time")
+        return await store.transact(reads=reads)
+
+    node.transact, node.peers.list_unsupported_ids = transact, list
+    status = await Reporter(node, Mock(), Mock()).create_status()
+    assert (status.has_quorum, status.part_types[0].pending_count) == (has_quorum, None)
 
 
 async def test_a_part_type_goes_to_the_named_group(store, connect_node):

@@ -14,10 +14,14 @@ from refbank.protocol.messages import Member
 MIN_REDUNDANT_NODE_COUNT = 3  # the smallest set that keeps its majority when one node fails
 
 
+def normalize_name(name: str) -> str:
+    return name.casefold().rstrip(".")
+
+
 def check_new_name(name: str, existing_names: Collection[str], parameter: str) -> None:
     """Refuse a new `name` that differs from an existing one only by case or a final dot."""
-    key = name.casefold().rstrip(".")
-    similar = [other for other in existing_names if other.casefold().rstrip(".") == key]
+    key = normalize_name(name)
+    similar = [other for other in existing_names if normalize_name(other) == key]
     if similar and name not in similar:
         raise InvalidInputError(
             f"{parameter}={name!r} differs from the existing {parameter}={min(similar)!r} only by "

@@ -42,13 +42,15 @@ from refbank.server.scoring.statistics import ScoringLoad
 from refbank.server.station_reports import StationReports
 from refbank.storage.metadata import Record
 
-_REPORT_TIMEOUT_SECONDS = 2.0
+_REPORT_TIMEOUT_SECONDS, _QUORUM_TIMEOUT_SECONDS = 2.0, 4.0
+_UNPUBLISHED_TIMEOUT_SECONDS = 8.0  # Prometheus waits 10 s for a scrape.
 _MIN_DEMAND_CHANGE_CORES = 0.2
 _MIN_RATE_CHANGE = 5.0  # parts per second
-_MAX_REPORTS_PER_SECOND = 10.0  # bounds the gathering node's traffic in a large cluster
+_MAX_REPORTS_PER_SECOND = 50.0  # bounds the gathering node's traffic in a large cluster
 _DEMAND_BATCH_SIZE = 100  # records in one transaction
 _DEMAND_DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
 _EMPTY_TAIL = Tail()
+_UNPUBLISHED_KEYS = keys.EPOCH, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS, keys.BACKUP
 
 
 class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -164,19 +166,20 @@ class Reporter:
         members = self._catalog.list_members()
         return dict(zip(members, await asyncio.gather(*map(request_report, members)), strict=True))
 
-    async def _read_unpublished(self) -> dict[str, Record] | None:
-        """Return the records of tails and held uploads from a quorum, or None without one."""
-        try:
-            async with asyncio.timeout(_REPORT_TIMEOUT_SECONDS * 2):
-                result = await self._coordinator.read_with_catalog(
-                    [keys.EPOCH, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS, keys.BACKUP]
-                )
-        except (UnavailableError, TimeoutError):
-            return None
-        return result.records
+    async def _read_unpublished(self) -> tuple[bool, dict[str, Record] | None]:
+        """Return whether a quorum answers, and its records of tails and held uploads if it sends
+        them in time. Those of 10,000 pending uploads take seconds."""
+        has_quorum = False
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_QUORUM_TIMEOUT_SECONDS):
+                await self._coordinator.read_with_catalog()
+            has_quorum = True
+            async with asyncio.timeout(_UNPUBLISHED_TIMEOUT_SECONDS):
+                return True, (await self._coordinator.read_with_catalog(_UNPUBLISHED_KEYS)).records
+        return has_quorum, None
 
     async def create_status(self, *, with_stations: bool = True) -> ClusterStatus:
-        reports, records = await asyncio.gather(
+        reports, (has_quorum, records) = await asyncio.gather(
             self._gather_reports(with_processes=True, with_stations=with_stations),
             self._read_unpublished(),
         )
@@ -240,7 +243,7 @@ class Reporter:
                 )
             )
         status = ClusterStatus(
-            has_quorum=records is not None, nodes=tuple(nodes), part_types=tuple(part_types)
+            has_quorum=has_quorum, nodes=tuple(nodes), part_types=tuple(part_types)
         )
         reported = [problem for report in reports.values() for problem in report.problems]
         reported += list_late_publications(status, time.time())

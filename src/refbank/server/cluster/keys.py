@@ -29,7 +29,8 @@ ROLLBACKS = "catalog/rollbacks/"  # while present, the part type's ledger and he
 REMOVAL_MARKERS = "catalog/removal-markers/"  # written with each removal; only its revision counts
 UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
-LAST_PART_TYPE = "last-part-type"  # serializes the choice of storage groups
+LAST_PART_TYPE = "last-part-type"  # written by each creation, so that others can depend on none
+LAST_SIMILAR_NAMES = "last-similar-names/"  # the same, by a short hash of the name without its case
 CREDENTIALS = "credentials/"
 CREDENTIAL_SUBJECTS = "credential-subjects/"  # in lowercase; the last issued spelling, or empty
 SUBJECTS_INDEXED = "credential-subjects-indexed"  # present once every credential has such a key

@@ -5,6 +5,7 @@ from __future__ import annotations
 import logging
 import math
 import time
+import zlib
 from collections.abc import Sequence
 from typing import Any
 
@@ -13,7 +14,7 @@ import msgspec
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.backups import Decision
-from refbank.protocol.layout_rules import check_new_name
+from refbank.protocol.layout_rules import check_new_name, normalize_name
 from refbank.protocol.limits import (
     MAX_PART_TYPE_COUNT,
     MAX_SHARD_COUNT,
@@ -46,6 +47,8 @@ from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.storage.metadata import TransactionResult
 
 _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
+_MAX_SMALL_BANK_BYTES = 2**26
+_SIMILAR_NAME_KEY_COUNT = 4096
 # The keys in which a part type without contributions can have removals.
 _REMOVAL_PREFIXES = (
     keys.TAILS,
@@ -83,6 +86,16 @@ def _check_new_part_type(name: str, catalog: Catalog) -> None:
             f"types, and the limit is {MAX_PART_TYPE_COUNT}; delete one, or use another cluster"
         )
     check_new_name(name, catalog.part_types.keys() - {name}, "part_type")
+
+
+def _depends_on_all_creations(catalog: Catalog, bank_bytes: int) -> bool:
+    """Return whether a creation must start again after any other. Under that rule, concurrent ones
+    mostly fail: 144 callers created 4 part types a second (journal/time-at-full-size.md)."""
+    return (
+        bank_bytes > _MAX_SMALL_BANK_BYTES  # The choice of its storage group matters.
+        or len(catalog.part_types) >= 0.8 * MAX_PART_TYPE_COUNT
+        or catalog.feature_level < FEATURE_LEVEL_0_6  # Older nodes write no LAST_SIMILAR_NAMES.
+    )
 
 
 def _select_identity(
@@ -152,8 +165,11 @@ async def create_part_type(
         if await _delete_unused_part_type(coordinator, name, restored_id, revision):
             revision = None
     # The catalog may lack a deletion, so even an existing part type is read from a quorum.
-    checked_keys = (key, keys.LAST_PART_TYPE, keys.MEMBERS, keys.TOMBSTONES + name)
-    snapshot = await coordinator.read_with_catalog(reads := [*checked_keys, keys.EPOCH])
+    name_hash = zlib.crc32(normalize_name(name).encode()) % _SIMILAR_NAME_KEY_COUNT
+    similar_key = f"{keys.LAST_SIMILAR_NAMES}{name_hash}"
+    checked_keys = (key, similar_key, keys.MEMBERS, keys.TOMBSTONES + name)
+    reads = [*checked_keys, keys.LAST_PART_TYPE, keys.EPOCH]
+    snapshot = await coordinator.read_with_catalog(reads)
     while (existing := decode_part_type(snapshot.records, name)) is None:
         if revision not in (None, _get_revision(snapshot, name)):
             raise _create_revision_error(name, revision)
@@ -163,10 +179,13 @@ async def create_part_type(
         identity = _select_identity(name, tombstones, restored_id, catalog.feature_level)
         resolved["group"] = select_group(coordinator, parameters.get("group"), bank_bytes)
         part_type = PartType(name=name, **resolved, **identity)
-        puts = {key: msgspec.json.encode(part_type), keys.LAST_PART_TYPE: name.encode(), **hold}
+        puts = {key: msgspec.json.encode(part_type), **hold}
+        puts |= dict.fromkeys([keys.LAST_PART_TYPE, similar_key], name.encode())
         if epoch := decode_epoch(snapshot.records):
             puts[keys.CREATION_EPOCHS + name] = b"%d" % epoch
         conditions = {k: snapshot.get_revision(k) for k in checked_keys}
+        if _depends_on_all_creations(catalog, bank_bytes):
+            conditions[keys.LAST_PART_TYPE] = snapshot.get_revision(keys.LAST_PART_TYPE)
         snapshot = await coordinator.write_catalog(conditions, puts, reads=reads)
     for parameter, value in parameters.items():
         if getattr(existing, parameter) != value and (

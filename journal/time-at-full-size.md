@@ -18,7 +18,7 @@ tunnels on their own cores, and their processors differ:** the first three were 
 had Zen 5, whose hosts stole from nothing to half of a machine's time. Every figure is from one run.
 
 I first planned 48 scoring machines of 8 cores, 48 load machines, and storage machines of 2 cores. A run
-on three machines refuted that for 3 core-hours. One tunnel carries at most 270 MB/s, and at 300 parts/s
+on three machines refuted that for 3 core-hours. A tunnel carries 270 MB/s to one machine, and at 300 parts/s
 it dropped packets until half of the parts timed out. 8 GB of memory never finished a merge of 2M rows.
 
 | Role | Arithmetic | Machines |
@@ -48,7 +48,7 @@ The limits take the tunnel as the hardware. Shares are of the machines' core tim
 | Distribution and loading | All published after 389 s; medians of 32 s to the group and 59 s to the replicas | 80 s for the whole fill: a storage node sends 21 GB | 284; 339; 389 s | Scoring machines: 9%; 7%; under 1%; 79% idle, for the storage nodes' blobs | Waiting for the merge |
 | Scoring, 14,400 parts/s, with 1.3 versions a second | **p50 28 ms, p99 142 ms** (target 100); 1 of 1.1M refused | 10 ms: 3 to send 819 kB, a round trip of 2, and 5.4 of search | A typical part; the slowest 1% have a mean of 497 ms | Scoring machines: 28%; 20%; under 1%; 46% idle, and 5% stolen | A host stole over 15% of the sender's or the node's second: 19% of the parts, and 72% of the late ones. The others have a p99 of 95 ms |
 | The highest rate | 22,500 parts/s served of 28,800 | 31,700: 96 tunnels | | 77% busy, 7% stolen | Nodes' rates range from a third to 1.7 times the mean |
-| 7,200 uploads of 1,000 rows at once | All published after 170 s | About 60 s: three nodes send about 1 GB to each of 44 replicas | Acknowledged 8; 17; 54 s. Published 30; 50; 170 s | The busiest groups: 53% idle | The busiest bank has 1,390 uploads: 106 s to a replicated draft, merged twice at once, and 64 s to its replicas |
+| 7,200 uploads of 1,000 rows at once | All published after 170 s | 64 s: three nodes sent 74 GB to 44 replicas, at their tunnels' limit | Acknowledged 8; 17; 54 s. Published 30; 50; 170 s | The busiest groups: 53% idle | The busiest bank has 1,390 uploads: 106 s to a replicated draft, merged twice at once, and 64 s to its replicas |
 
 | Where a part's time went, ms | Load process | Client's probes and earlier attempts | Network, with TLS | Node's queue and search |
 | --- | --- | --- | --- | --- |
@@ -67,3 +67,9 @@ node, and 5.3 in the tunnel and the kernel. So the steady state is the tunnel's 
 | 28,800 parts/s | Refusals; p50 320 | 22%; 10 s after its end, the p99 was 230 again |
 | An idle bank with 2 replicas gets 1,440 parts/s for 70 s | Timeouts | **92%, and it never got a third replica** |
 | The real bank, in the steady state | 125; p50 46 | 0 |
+
+## Two narrower questions
+
+Do 174 nodes now create and publish 3,000 small part types in a few minutes? That depends on the number of
+nodes, not on the banks, but 174 nodes with their workers do not fit on one machine. 24 machines of 4 cores
+hold them. And does one part type's merge scale over a real network? Eight of those machines answer that.

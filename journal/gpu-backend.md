@@ -15,6 +15,7 @@ rows that pass the resulting bounds are measured in float64.
 | 0.4.0 | 4: two 11 minutes apart, and later two about 20 minutes apart | No machine started |
 | 0.6.0 | 3, for an H200, about 15 minutes apart | No machine started |
 | 0.6.0, later | 3 more, for an H200, about 13 minutes apart, each with the command below | No machine started, so nothing ran |
+| 0.6.0, last | 3 more, for an H200, 14 and 20 minutes apart, with the same command | No machine started, so nothing ran |
 
 ## What has been checked, on a CPU
 

@@ -9,12 +9,13 @@ float32 rows, and excludes the page cache. The phases:
 1. steady: the station and the bare search on resident rows take turns at each part;
 2. restart: the station is killed and started again;
 3. updates: contributions arrive, far more often than hourly, through a compaction and a new router
-   in 6% of growth. With --full-bank, each replaces 1.5% of the rows, for two compaction cycles;
+   in 6% of growth. With --full-bank, each replaces 1.5% of the rows, up to a compaction;
 4. sync: another thread of the station approves and uploads an hour's patches, three times;
 5. outage: the node is paused, and the station keeps inspecting;
 6. modes: the options of inspect_part that skip distances take turns with the full search;
 7. service: `refbank station serve` replaces the station, and gets the parts by HTTP.
 
+With only 4 cores, the node is paused while a part is due, so that it takes none of their time.
 At 2M rows it needs about 12 GB for the cluster's directory and 6 GB for the station's. Linux only.
 """
 
@@ -25,10 +26,6 @@ import json
 import multiprocessing
 import os
 import re
-import shutil
-import socket
-import subprocess
-import sys
 import tempfile
 import threading
 import time
@@ -39,22 +36,29 @@ from types import SimpleNamespace
 
 import numpy as np
 import psutil
-from threadpoolctl import threadpool_limits
 
-from benchmarks.replicas.station_bank import PART_TYPE, TIMEOUT_SECONDS, Bank, create_workload
+from benchmarks.replicas.station_bank import (
+    PART_TYPE,
+    TIMEOUT_SECONDS,
+    Bank,
+    add_bank_options,
+    create_workload,
+    open_cluster,
+    run_service,
+)
+from benchmarks.replicas.station_line import run_line, summarize_line
 from benchmarks.verdicts.service import ServiceCaller
 from refbank import Client, Station
 from refbank.banks.compaction import needs_compaction
 from refbank.banks.row_changes import read_row_changes
 from refbank.banks.shards import load_shard
-from refbank.deployment.topology import NodeSpec
 from refbank.search import prepare_indexes, search_indexes
-from refbank.simulation.mixture import DIMENSION, PROFILES
 from refbank.storage.blobs import BlobStore
 from refbank.system.cgroups import list_cgroup_directories
-from refbank.testing import LocalCluster
 
 THREAD_COUNT = 4
+MAX_PART_COUNT = 120  # A longer run repeats its parts.
+MIN_VERSION_COUNT = 4
 BUSY_CORE_SHARE = 0.2  # A part is "during an update" if the station used this much before it.
 PHASES = ("steady", "restart", "updates", "sync", "outage", "modes", "service")
 MODES = {
@@ -67,10 +71,15 @@ MODES = {
 worker = SimpleNamespace(hour=0)  # the state of a worker process
 
 
+def get_start_time():
+    """Return a time at which a worker has generated its parts."""
+    return time.monotonic() + 3.0
+
+
 def prepare_worker(options, cgroup):
     if cgroup is not None:
         (cgroup / "cgroup.procs").write_text(str(os.getpid()))
-    worker.workload, worker.interval_seconds = create_workload(options), 1 / options.part_rate
+    worker.workload, worker.options = create_workload(options), options
 
 
 def open_station(options, endpoints, token, directory):
@@ -85,6 +94,11 @@ def open_station(options, endpoints, token, directory):
     worker.station.wait_until_ready(TIMEOUT_SECONDS)
     assert worker.station.inspect_part(part).score is not None
     return os.getpid(), time.perf_counter() - started_at
+
+
+def stop_pausing_node():
+    """The line would resume the node after each part."""
+    worker.options.paused_group_id = None
 
 
 def calibrate_station():
@@ -117,8 +131,8 @@ def run_line_on_service(port, token_path, part_count):
         path = "/v1/inspect?shape={},{}".format(*part.shape)
         return SimpleNamespace(**service.send_request("POST", path, part.data.cast("B")))
 
-    run_line(send_part, 0, 10, time.monotonic())  # The replica loads its rows meanwhile.
-    return run_line(send_part, 6 * 10**9, part_count, time.monotonic() + 0.5)
+    run_parts(send_part, 0, 10, time.monotonic())  # The replica loads its rows meanwhile.
+    return run_parts(send_part, 6 * 10**9, part_count, get_start_time())
 
 
 def load_bare_search(blob_directory, manifest):
@@ -129,27 +143,20 @@ def load_bare_search(blob_directory, manifest):
 
 
 def search_part(part):
-    search_indexes(worker.indexes, part, thread_count=THREAD_COUNT)
+    distances, _ = search_indexes(worker.indexes, part, thread_count=THREAD_COUNT)
+    return SimpleNamespace(score=distances.max(), version=1)
 
 
-def run_line(function, first_index, part_count, started_at, stop_path=None, get_part=None):
-    """Return for each part its latency from its due time, its version, the Unix time, its CPU
-    seconds, and the share of a core that the process used while it waited for the part."""
-    threadpool_limits(1, "blas")  # The CPU time of the generator's threads would be counted.
-    records = []
-    for index in range(part_count) if part_count else itertools.count():
-        if stop_path is not None and stop_path.exists():
-            break
-        part = (get_part or worker.workload.sample_part)(first_index + index)
-        due_at, idle_cpu_at = started_at + index * worker.interval_seconds, time.process_time()
-        time.sleep(idle_seconds := max(due_at - time.monotonic(), 1e-6))
-        cpu_at = time.process_time()
-        verdict = function(part)
-        latency, cpu_seconds = time.monotonic() - due_at, time.process_time() - cpu_at
-        version = verdict.version if verdict is not None and verdict.score is not None else 0
-        busy_share = (cpu_at - idle_cpu_at) / idle_seconds
-        records.append((latency, version, time.time(), cpu_seconds, busy_share))
-    return np.array(records)
+def run_parts(function, first_index, part_count, started_at, stop_path=None):
+    """The parts exist beforehand: beside other threads, their generator would wait for the GIL."""
+    indices = range(first_index, first_index + min(part_count or MAX_PART_COUNT, MAX_PART_COUNT))
+    parts = itertools.cycle(list(map(worker.workload.sample_part, indices)))
+    due_times = itertools.islice(
+        itertools.count(started_at, 1 / worker.options.part_rate), part_count
+    )
+    if stop_path is not None:
+        due_times = itertools.takewhile(lambda _: not stop_path.exists(), due_times)
+    return run_line(function, parts, due_times, worker.options.paused_group_id)
 
 
 def run_line_beside_syncs(stop_path):
@@ -169,17 +176,8 @@ def run_line_beside_syncs(stop_path):
         finally:
             stop_path.touch()
 
-    # Beside a sync, the generator would wait for the GIL, and make its parts late.
-    live_parts = itertools.cycle([worker.workload.sample_part(4 * 10**9 + i) for i in range(100)])
     threading.Thread(target=run_syncs).start()
-    arguments = time.monotonic() + 0.5, stop_path, lambda _: next(live_parts)
-    return run_line(inspect_part, 0, None, *arguments), intervals
-
-
-def summarize_line(records):
-    quantiles = np.quantile(1000 * records[:, 0], [0.5, 0.9, 0.99, 1]).round(1).tolist()
-    cpu_ms = round(1000 * records[:, 3].mean(), 2)
-    return {"part_count": len(records), "p50_p90_p99_max_ms": quantiles, "cpu_ms_per_part": cpu_ms}
+    return run_parts(inspect_part, 4 * 10**9, None, get_start_time(), stop_path), intervals
 
 
 def print_result(name, **values):
@@ -225,12 +223,9 @@ class Benchmark:
         return round(seconds, 1)
 
     def measure_memory(self):
-        """The whole process counts, except mapped files. Shared memory counts in full."""
+        """The whole process counts, except mapped files."""
         lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
         byte_count = sum(1024 * int(line.split()[1]) for line in lines if line[:7] == "RssAnon")
-        for line in Path(f"/proc/{self.process.pid}/maps").read_text().splitlines():
-            start, end = (int(address, 16) for address in line.split()[0].split("-"))
-            byte_count += (end - start) * ("memfd:refbank" in line)
         return round(byte_count / (4 * self.head.dimension * self.head.row_count), 3)
 
     def read_sent_bytes(self):
@@ -242,6 +237,11 @@ class Benchmark:
                 text = response.read().decode()
             sizes.append(float(re.search(r"\nrefbank_replica_sent_bytes_total (.*)", text)[1]))
         return np.array(sizes)
+
+    def save_trace(self, name, **arrays):
+        if self.options.trace_directory:
+            self.options.trace_directory.mkdir(exist_ok=True)
+            np.savez(self.options.trace_directory / name, **arrays)
 
     def measure_start(self):
         seconds = self.start_station()
@@ -260,17 +260,17 @@ class Benchmark:
         for index in range(self.options.run_count):
             arguments = 10**7 * (index + 1), self.options.part_count
             read_bytes = self.process.io_counters().read_bytes
-            started_at = time.monotonic() + 0.5
-            line = self.station.submit(run_line, inspect_part, *arguments, started_at)
+            started_at = get_start_time()
+            line = self.station.submit(run_parts, inspect_part, *arguments, started_at)
             started_at += 0.5 / self.options.part_rate
-            bare_records = bare.submit(run_line, search_part, *arguments, started_at).result()
+            bare_records = bare.submit(run_parts, search_part, *arguments, started_at).result()
             records = line.result()
             read_bytes = self.process.io_counters().read_bytes - read_bytes
+            self.save_trace(f"steady-{index}", parts=records, bare=bare_records)
             print_result(
                 "steady",
                 station=summarize_line(records),
                 bare=summarize_line(bare_records),
-                lost_count=int((records[:, 1] == 0).sum()),
                 disk_kilobytes_per_part=read_bytes // 1000 // self.options.part_count,
                 memory_factor=self.measure_memory(),
             )
@@ -289,17 +289,17 @@ class Benchmark:
 
     def publish_updates(self):
         """Return each version's Unix time and kind, and the bytes of its added rows and IDs."""
-        router, versions, changed_bytes = self.head.router, {}, 0
-        base_counts = np.zeros(len(self.head.shards))
-        while base_counts.min() < 2 if self.options.full_bank else self.head.router == router:
+        versions, changed_bytes = {}, 0
+        is_full, is_finished = self.options.full_bank, False
+        while len(versions) < MIN_VERSION_COUNT or not is_finished:
             previous, share = self.head, 0.001 if needs_compaction(self.head) else 0.008
-            share = 0.015 if self.options.full_bank else share
+            share = 0.015 if is_full else share
             self.head = self.bank.publish_rows(int(share * self.options.row_count))
             bases = [[shard.base for shard in head.shards] for head in (previous, self.head)]
             kind = "delta" if bases[0] == bases[1] else "compaction"
             kind = kind if self.head.router == previous.router else "router"
+            is_finished |= kind == "router" or (is_full and kind == "compaction")
             versions[self.head.version] = time.time(), kind
-            base_counts += np.not_equal(*bases)
             changes = read_row_changes(BlobStore(self.blob_directory), self.head.row_changes)
             changed_bytes += (4 * self.head.dimension + 8) * len(changes["added"])
             changed_bytes += 8 * len(changes["removed"])
@@ -307,18 +307,17 @@ class Benchmark:
         reports = self.client.list_station_reports
         while all(r.report.loaded_version != self.head.version for r in reports(PART_TYPE)):
             time.sleep(1.0)
-        time.sleep(40.0)
         return versions, changed_bytes
 
     def measure_updates(self):
         stop_path, memory_factors = self.directory / "stop", []
-        sent_bytes, started_at = self.read_sent_bytes(), time.monotonic() + 0.5
-        line = self.station.submit(run_line, inspect_part, 10**9, None, started_at, stop_path)
+        sent_bytes, started_at = self.read_sent_bytes(), get_start_time()
+        line = self.station.submit(run_parts, inspect_part, 10**9, None, started_at, stop_path)
 
         def sample_memory():
             while not line.done():
                 memory_factors.append(self.measure_memory())
-                time.sleep(0.05)
+                time.sleep(0.1)
 
         threading.Thread(target=sample_memory, daemon=True).start()
         try:
@@ -326,13 +325,12 @@ class Benchmark:
         finally:
             stop_path.touch()
         records, sent_bytes = line.result(), self.read_sent_bytes() - sent_bytes
-        is_busy = records[:, 4] > BUSY_CORE_SHARE
+        is_busy = records["busy_share"] > BUSY_CORE_SHARE
         delays = {}
         for version, (published_at, kind) in versions.items():
-            seconds = round(records[records[:, 1] >= version, 2].min() - published_at, 1)
-            delays[kind] = max(seconds, delays.get(kind, 0.0))
-        if self.options.trace_path:
-            np.savez(self.options.trace_path, parts=records, memory=memory_factors)
+            used_at = records["finished_at"][records["version"] >= version].min()
+            delays[kind] = max(round(used_at - published_at, 1), delays.get(kind, 0.0))
+        self.save_trace("updates", parts=records, memory=memory_factors)
         part = self.bank.workload.sample_part(20)
         verdict = self.station.submit(inspect_part, part).result()
         expected = self.client.score_patches(PART_TYPE, part, version=verdict.version)
@@ -341,7 +339,6 @@ class Benchmark:
             **summarize_line(records),
             quiet=summarize_line(records[~is_busy]),
             during_updates=summarize_line(records[is_busy]),
-            lost_count=int((records[:, 1] == 0).sum()),
             version_count=len(versions),
             row_count=self.head.row_count,
             max_seconds_to_use=delays,
@@ -356,21 +353,22 @@ class Benchmark:
     def measure_sync(self):
         line = self.station.submit(run_line_beside_syncs, self.directory / "synced")
         records, intervals = line.result()
-        is_syncing = np.searchsorted(np.ravel(intervals), records[:, 2]) % 2 == 1
+        self.save_trace("sync", parts=records, intervals=intervals)
+        is_syncing = np.searchsorted(np.ravel(intervals), records["finished_at"]) % 2 == 1
         print_result(
             "sync",
-            quiet=summarize_line(records[~is_syncing & (records[:, 4] <= BUSY_CORE_SHARE)]),
+            quiet=summarize_line(records[~is_syncing & (records["busy_share"] <= BUSY_CORE_SHARE)]),
             during_syncs=summarize_line(records[is_syncing]),
             sync_seconds=np.diff(intervals).round(1).ravel().tolist(),
         )
 
     def measure_outage(self):
         self.cluster.pause_node(0)
+        self.station.submit(stop_pausing_node).result()
         part_count = int(self.options.outage_seconds * self.options.part_rate)
-        arguments = 2 * 10**9, part_count, time.monotonic() + 0.5
-        records = self.station.submit(run_line, inspect_part, *arguments).result()
-        lost_count = int((records[:, 1] == 0).sum())
-        print_result("outage", **summarize_line(records), lost_count=lost_count)
+        arguments = 2 * 10**9, part_count, get_start_time()
+        records = self.station.submit(run_parts, inspect_part, *arguments).result()
+        print_result("outage", **summarize_line(records))
         self.cluster.resume_node(0)
 
     def measure_modes(self):
@@ -380,44 +378,17 @@ class Benchmark:
     def measure_service(self):
         self.process.kill()
         self.station.shutdown()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
-        (self.directory / "station.toml").write_text(
-            f"client_config = '{self.cluster.client_config_path}'\npart_type = '{PART_TYPE}'\n"
-            f"station_id = 's'\nstate_directory = 'station'\nport = {port}\nscoring = 'local'\n"
-            f"thread_count = {THREAD_COUNT}\nsync_interval_seconds = 600000\n"
-        )
-        cores = ",".join(map(str, self.cores))
-        command = ["taskset", "-c", cores, sys.executable, "-m", "refbank", "station", "serve"]
-        with subprocess.Popen(command, cwd=self.directory, stderr=subprocess.DEVNULL) as process:
-            try:
-                arguments = port, self.directory / "station" / "api-token", self.options.part_count
-                records = self.start_worker().submit(run_line_on_service, *arguments).result()
-            finally:
-                process.terminate()
+        settings = f"station_id = 's'\nthread_count = {THREAD_COUNT}"
+        with run_service(self.cluster, self.directory / "station", settings, self.cores) as address:
+            arguments = *address, self.options.part_count
+            records = self.start_worker().submit(run_line_on_service, *arguments).result()
         line = summarize_line(records)
-        del line["cpu_ms_per_part"]  # It is the caller's.
-        print_result("service", **line, lost_count=int((records[:, 1] == 0).sum()))
-
-
-def build_cluster(directory, options):
-    nodes = [NodeSpec(), *[NodeSpec(storage=False, site="plant")] * options.plant_node]
-    with LocalCluster(directory, nodes=nodes) as cluster:
-        bank = Bank(cluster.create_client(), create_workload(options))
-        (bank.build_full_bank if options.full_bank else bank.build_growing_bank)(options.row_count)
-
-
-def copy_file(source, target):
-    """Blobs never change, so a link is a copy."""
-    (os.link if Path(source).parent.name == "blobs" else shutil.copy2)(source, target)
+        print_result("service", **{key: line[key] for key in ("p50_p90_p99_max_ms", "lost_count")})
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--profile", choices=PROFILES, default="clustered")
-    parser.add_argument("--features-directory", type=Path, help="from benchmarks.real_bank")
-    parser.add_argument("--row-count", type=int, default=2_000_000)
-    parser.add_argument("--dimension", type=int, default=DIMENSION, help="at least 256")
+    add_bank_options(parser)
     parser.add_argument("--phases", nargs="*", choices=PHASES, default=PHASES)
     parser.add_argument("--part-count", type=int, default=200, help="in each steady run")
     parser.add_argument("--run-count", type=int, default=3, help="steady runs")
@@ -425,11 +396,7 @@ def parse_options():
     parser.add_argument("--replica-memory-bytes", type=int, help="1 keeps the rows on disk")
     parser.add_argument("--memory-limit-bytes", type=int, help="needs root and cgroups version 1")
     parser.add_argument("--part-rate", type=float, default=2.0, help="parts a second")
-    parser.add_argument("--seed", type=int, default=0, help="of the mixture")
-    parser.add_argument("--full-bank", action="store_true", help="updates replace rows")
-    parser.add_argument("--trace-path", type=Path, help="gets each part of the updates")
-    parser.add_argument("--plant-node", action="store_true", help="it relays the versions")
-    parser.add_argument("--bank-directory", type=Path, help="keeps the built bank for later runs")
+    parser.add_argument("--trace-directory", type=Path, help="gets the record of each part")
     return parser.parse_args()
 
 
@@ -439,15 +406,10 @@ def main():
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         os.environ["REFBANK_SHARING_DIRECTORY"] = str(directory / "sharing")
-        if not (bank_directory := options.bank_directory or directory / "cluster").exists():
-            build_cluster(bank_directory, options)
+        cluster, cgroup = stack.enter_context(open_cluster(directory, options)), None
         if not options.phases:
             return
-        if options.bank_directory:
-            copy = stack.enter_context(tempfile.TemporaryDirectory(dir=bank_directory.parent))
-            target = Path(copy, "cluster")
-            bank_directory = shutil.copytree(bank_directory, target, copy_function=copy_file)
-        cluster, cgroup = stack.enter_context(LocalCluster(bank_directory)), None
+        options.paused_group_id = cluster.get_process_id(0) if len(cores) <= THREAD_COUNT else None
         if options.memory_limit_bytes:
             cgroup = stack.enter_context(limit_memory(options.memory_limit_bytes))
         benchmark = Benchmark(cluster, directory, cores[:THREAD_COUNT], cgroup, options)

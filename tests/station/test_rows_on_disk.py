@@ -104,6 +104,33 @@ def test_versions_do_not_wait_for_a_compaction_or_a_new_router(
         expect_exact_head(line, station)
 
 
+@pytest.mark.parametrize("limit", [None, "available memory", "replica_memory_bytes"])
+def test_new_bases_load_their_rows_before_the_swap_if_they_fit(bank_line, monkeypatch, limit):
+    line, residencies = bank_line, []
+    swap_layouts = subscriber_module.StationSubscriber._swap_layouts
+
+    async def record_swap(subscriber, spares):
+        residencies.extend(shard.index.residency for shard in spares)
+        await swap_layouts(subscriber, spares)
+
+    monkeypatch.setattr(subscriber_module.StationSubscriber, "_swap_layouts", record_swap)
+    monkeypatch.setattr(subscriber_module, "read_available_memory_bytes", lambda: 2**40)
+    if limit == "available memory":
+        monkeypatch.setattr(subscriber_module, "_LOAD_MEMORY_RATIO", 2**40)
+    if limit == "replica_memory_bytes":
+        monkeypatch.setattr(subscriber_module.StationSubscriber, "count_bytes", lambda _: 2**30)
+    with line.open_station(replica_memory_bytes=2**30) as station:
+        station.wait_until_ready()
+        bases = list_bases(line)
+        while list_bases(line) == bases:
+            line.publish_vectors(line.sample_patches(100))
+            expect_exact_head(line, station)
+        line.wait_until(lambda: residencies)
+        assert set(residencies) == {"codes" if limit else "rows"}
+        line.wait_until(lambda: station.get_state().replica_residency == "rows")
+        expect_exact_head(line, station)
+
+
 def test_rows_leave_and_return_with_the_available_memory(bank_line, monkeypatch):
     line, memory = bank_line, SimpleNamespace(available=2**40)
     monkeypatch.setattr(subscriber_module, "read_available_memory_bytes", lambda: memory.available)

@@ -45,8 +45,7 @@ from refbank.system.memory import (
     release_free_memory,
 )
 
-# Beyond this, new bases answer from their codes first, so that two banks' rows are never in memory.
-_MAX_DUPLICATED_BYTES = 2**25
+_LOAD_MEMORY_RATIO = 4  # The other stations of the PC may be loading the same bases.
 _MAX_OWN_DELTA_COUNT = 1000
 
 logger = logging.getLogger(__name__)
@@ -298,8 +297,15 @@ class StationSubscriber(Subscriber):
         if self.current is None:
             self._pending_bytes = 0.0  # These are its codes.
             return self._select_residency(shards, sum(s.byte_counts["codes"] for s in shards))
-        is_small = sum(shard.byte_counts["rows"] for shard in shards) < _MAX_DUPLICATED_BYTES
-        return self.get_residency() or "codes" if is_small else "codes"
+        # Without room beside the old bases, the new ones get their rows once those are gone.
+        residency = self.get_residency() or "codes"
+        extra_bytes = sum(s.byte_counts[residency] - s.byte_counts["codes"] for s in shards)
+        usable_bytes = compute_usable_bytes(
+            0, read_available_memory_bytes(), self._total_memory_bytes
+        )
+        peak_bytes = self.count_bytes() + sum(shard.byte_counts[residency] for shard in shards)
+        has_room = _LOAD_MEMORY_RATIO * extra_bytes < usable_bytes
+        return residency if has_room and peak_bytes <= self._max_memory_bytes else "codes"
 
     async def adjust_residency(self) -> None:
         """Keep as much in memory as fits. Other programs may change that at any time."""

@@ -109,6 +109,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [A station's first sync of wide features](station-first-sync.md)
 - [A sync whose cost does not grow with its backlog](station-backlog.md)
 - [A station's time around the search](station-latency.md)
+- [Where a verdict's time goes in a station](time-in-a-station.md)
 - [Known defects](station-known-defects.md)
 - [What a restarted station may judge](station-opening.md)
 - [Outlying calibration parts](station-outliers.md)

@@ -55,7 +55,8 @@ Zen 5, one run each, at 20 and 5 parts/s:
 | Load the rows, then swap (`_MAX_DUPLICATED_BYTES` unlimited) | 7.5; 6.5 ms | 2.21 B |
 
 So either the 1.2 times or the peak can be met. The window lasts 3 s at 2M rows, once in several hours, and
-stays far below 100 ms, whereas the peak decides which PC to buy.
+stays far below 100 ms, whereas the peak decides which PC to buy. On real features it reaches 116 ms, so a station with
+much free memory [now loads the rows first](time-in-a-station.md#changes).
 
 A station takes a compaction's codes from its plant's node, or
 [computes them](distribution-compaction.md#computing-the-codes-without-the-training).

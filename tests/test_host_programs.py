@@ -99,14 +99,14 @@ def test_station_works_after_the_main_thread_has_returned(run_program, scoring, 
 def test_stations_work_in_and_beside_a_worker_that_was_forked_while_locks_were_held(run_program):
     run_program("""
         from numba.core.compiler_lock import global_compiler_lock
-        from refbank.scoring import local_scorer
+        from refbank.system import priority
 
         client, station = open_station("parent", "local")
         check_verdict(station)
         is_held, is_forked = threading.Event(), threading.Event()
 
         def hold_locks():
-            with local_scorer._gate._lock, station._sync_lock:
+            with priority.get_gate()._lock, station._sync_lock:
                 with global_compiler_lock:
                     is_held.set()
                     time.sleep(0.3)

@@ -267,7 +267,7 @@ def test_a_summary_searches_in_slices_that_yield_to_live_parts(monkeypatch):
     yield_threads = []
     monkeypatch.setattr(
         background_threads,
-        "yield_to_live_searches",
+        "yield_to_live_parts",
         lambda: yield_threads.append(threading.current_thread().name),
     )
     monkeypatch.setattr(background_threads, "_SLICE_SECONDS", 1e-6)

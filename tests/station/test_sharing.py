@@ -7,10 +7,8 @@ import threading
 import time
 from unittest.mock import AsyncMock, Mock
 
-from refbank.replication import sharing, threads
+from refbank.replication import sharing
 from refbank.replication.sharing import HostLock, HostRegistry, SharingSource
-from refbank.scoring.local_scorer import PriorityGate
-from refbank.search.cpu.runtime.cancellation import PAUSED_FLAG, Cancellation
 from refbank.storage.blobs import BlobStore
 
 
@@ -98,26 +96,3 @@ async def test_stalled_sharing_directory_blocks_no_download(tmp_path, monkeypatc
     source = Mock(fetch_blobs=AsyncMock(side_effect=lambda _: resumed.set()))
     await SharingSource(source, *open_store(tmp_path, "a")).fetch_blobs(["0" * 64])
     assert resumed.is_set() and False not in results
-
-
-def test_background_search_pauses_for_live_parts_but_does_not_starve():
-    now, search = [0.0], Cancellation()
-    gate = PriorityGate(lambda: now[0])
-    with gate.enter_background(search):
-        now[0] += 100
-        with gate.enter_live():
-            assert search.flags[PAUSED_FLAG]
-        assert not search.flags[PAUSED_FLAG]
-        with gate.enter_live():
-            now[0] += 100
-            with gate.enter_live():
-                assert not search.flags[PAUSED_FLAG]
-
-
-def test_loader_pauses_for_a_live_part_but_does_not_starve(monkeypatch):
-    monkeypatch.setattr(threads, "time", Mock())
-    with PriorityGate().enter_live():
-        threads.yield_to_live_searches()
-    pause_count = threads.time.sleep.call_count
-    threads.yield_to_live_searches()
-    assert 0 < pause_count == threads.time.sleep.call_count

@@ -28,10 +28,11 @@ from refbank.banks.store import read_manifest
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.protocol.manifests import Manifest
 from refbank.replication.downloads import Download, RemoteBlob, WrongBytesError
-from refbank.replication.threads import run_at_low_priority, yield_to_live_searches
+from refbank.replication.threads import run_at_low_priority
 from refbank.search.cpu.format.derived_arrays import DERIVED_NAMES, MODEL_NAMES, derive_arrays
 from refbank.storage.blobs import BlobStore
 from refbank.system.memory import read_available_memory_bytes, release_free_memory
+from refbank.system.priority import yield_to_live_parts
 from refbank.vectors import VectorIds, Vectors
 
 _MIN_SEGMENT_BYTES = 2**17  # a smaller one costs less than the extra round trips
@@ -119,7 +120,7 @@ async def _derive_code_ranges(
     sizes = {name: extents[name].stop - extents[name].start for name in DERIVED_NAMES}
 
     def read_vectors(block_ids: VectorIds) -> Vectors:
-        yield_to_live_searches()
+        yield_to_live_parts()
         return rows.read_vectors(block_ids)
 
     arguments = model, sizes, ids, segment.vectors.shape[1], read_vectors

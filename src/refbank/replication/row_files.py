@@ -10,7 +10,7 @@ import weakref
 
 from refbank.banks.shard_rows import RowReader, ShardRows
 from refbank.errors import UnavailableError
-from refbank.replication.threads import is_loader_thread, yield_to_live_searches
+from refbank.replication.threads import is_loader_thread
 from refbank.search import Cancellation
 from refbank.storage.blobs import BlobStore
 from refbank.storage.file_reads import (
@@ -20,6 +20,7 @@ from refbank.storage.file_reads import (
     prepare_reads,
     read_ranges,
 )
+from refbank.system.priority import yield_to_live_parts
 from refbank.thread_pool import ThreadPool
 
 STALL_TIMEOUT_SECONDS = 2.0  # without one finished read
@@ -61,7 +62,7 @@ class RowFiles(RowReader):
     def _run_request(self, request: ReadRequest, cancellation: Cancellation) -> int:
         """Only another thread's read can be abandoned when the disk hangs."""
         if is_loader_thread():
-            yield_to_live_searches()
+            yield_to_live_parts()
             return read_ranges(request)
         if not self.is_stalled:
             prepare_reads()
@@ -83,7 +84,7 @@ class RowFiles(RowReader):
         )
 
     def yield_thread(self) -> None:
-        yield_to_live_searches()
+        yield_to_live_parts()
 
     def report_damage(self, digest: str) -> UnavailableError:
         self.damaged_digests.add(digest)

@@ -4,9 +4,8 @@ from __future__ import annotations
 
 import contextlib
 import functools
-import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -19,70 +18,26 @@ from refbank.protocol.messages import PartType
 from refbank.protocol.part_type_ids import check_part_type_id
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.replication.subscriber import Subscriber
-from refbank.replication.threads import create_low_priority_executor, set_live_search_count
+from refbank.replication.threads import create_low_priority_executor
 from refbank.scoring.guarded_views import GuardedViews
 from refbank.scoring.scorer import check_extractor
 from refbank.scoring.search_timer import SearchTimer
 from refbank.search import CPU_BACKEND, Cancellation, ExactIndex, SearchCancelledError
+from refbank.system.priority import get_gate
 from refbank.vectors import VectorIds, Vectors, convert_to_rows, reshape_to_rows
 
 T = TypeVar("T")
 
-# A background search then runs beside live parts, so that a saturated line still gets updates.
-_MAX_PAUSE_SECONDS = 1.0
-
-
-class PriorityGate:
-    """Pauses the background searches of this process while a live part is searched."""
-
-    def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
-        self._clock, self._lock = clock, threading.Lock()
-        self._live_count, self._updated_at = 0, clock()
-        self._paused_seconds: dict[Cancellation, float] = {}
-
-    def _update_searches(self, live_change: int) -> None:
-        now = self._clock()
-        elapsed_seconds = now - self._updated_at if self._live_count else 0.0
-        self._live_count, self._updated_at = self._live_count + live_change, now
-        set_live_search_count(self._live_count)
-        for search in self._paused_seconds:
-            self._paused_seconds[search] += elapsed_seconds
-            may_pause = self._paused_seconds[search] < _MAX_PAUSE_SECONDS
-            (search.pause if self._live_count and may_pause else search.resume)()
-
-    @contextlib.contextmanager
-    def enter_live(self) -> Iterator[None]:
-        with self._lock:
-            self._update_searches(1)
-        try:
-            yield
-        finally:
-            with self._lock:
-                self._update_searches(-1)
-
-    @contextlib.contextmanager
-    def enter_background(self, search: Cancellation) -> Iterator[None]:
-        with self._lock:
-            self._update_searches(0)
-            self._paused_seconds[search] = 0.0
-            self._update_searches(0)
-        try:
-            yield
-        finally:
-            with self._lock:
-                del self._paused_seconds[search]
-
-
-_gate, _timer = PriorityGate(), SearchTimer()
+_timer = SearchTimer()
 _background_executor = create_low_priority_executor("background-search")
 
 
-def _replace_gate_and_timer() -> None:
-    global _gate, _timer
-    _gate, _timer = PriorityGate(), SearchTimer()
+def _replace_timer() -> None:
+    global _timer
+    _timer = SearchTimer()
 
 
-reset_after_forks(_replace_gate_and_timer)
+reset_after_forks(_replace_timer)
 
 
 def _run_search(search: Callable[[], T], cancellation: Cancellation, options: CallOptions) -> T:
@@ -91,10 +46,10 @@ def _run_search(search: Callable[[], T], cancellation: Cancellation, options: Ca
             stack.enter_context(_timer.limit_search(cancellation, timeout_seconds))
         try:
             if options.priority == "live":
-                with _gate.enter_live():
+                with get_gate().enter_live():
                     return search()
             stack.callback(cancellation.cancel)  # The caller may be interrupted.
-            with _gate.enter_background(cancellation):
+            with get_gate().enter_background(cancellation):
                 return _background_executor.submit(search).result()
         except SearchCancelledError:
             raise UnavailableError(

@@ -24,6 +24,7 @@ from refbank.protocol.extractors import compute_extractor_id
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import PixelBox, Verdict
 from refbank.system.files import read_unless_damaged, write_file_atomically
+from refbank.system.priority import get_gate
 
 _MODEL_FILE_NAME = "extractor.onnx"
 
@@ -102,14 +103,18 @@ class ImageInput:
         except TimeoutError:
             raise UnavailableError("the part type's extractor is still loading") from None
 
-    def convert_part(self, part: Any, timeout_seconds: float) -> tuple[Any, ImageGrid | None]:
+    def convert_part(
+        self, part: Any, timeout_seconds: float, *, is_live: bool = False
+    ) -> tuple[Any, ImageGrid | None]:
         """Return the patches of an image with its pixels. Any other `part` is returned as it is."""
         # Pillow's images are arrays too, and raw pixels are valid features.
         is_array = isinstance(part, Image.Image) and self._binding.stored_extractor_id is None
         if is_image_source(part) and not (is_array and self._bank.part_type_id):
-            extractor, image = self.wait_for_extractor(timeout_seconds), read_image(part)
+            extractor = self.wait_for_extractor(timeout_seconds)
+            with get_gate().enter_live() if is_live else contextlib.nullcontext():
+                patches = extractor.extract_from_decoded(image := read_image(part))
             # A grid whose height equals its dimension would be refused as ambiguous.
-            rows = extractor.extract_from_decoded(image).reshape(-1, extractor.dimension)
+            rows = patches.reshape(-1, extractor.dimension)
             return rows, ImageGrid(image, extractor.grid_shape)
         if self._binding.decline_extractor() is not None and self._bank.extractor_id is None:
             raise InvalidInputError(

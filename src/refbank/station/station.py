@@ -473,7 +473,7 @@ class Station:
             valid_part_id = validate_part_id(part_id)
             mode = SearchMode(top_count, above_threshold_only, exact_above_share)
             deadline = time.monotonic() + validate_timeout(timeout_seconds)
-            patches, image = components.images.convert_part(patches, timeout_seconds)
+            patches, image = components.images.convert_part(patches, timeout_seconds, is_live=True)
             if image is not None:
                 timeout_seconds = max(deadline - time.monotonic(), 0.0)
             part = convert_to_part(patches, "patches")

@@ -10,6 +10,7 @@ from blake3 import blake3
 from refbank.storage.blob_files import suppress_media_errors
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.system.files import delete_unused_file, replace_file
+from refbank.system.priority import yield_to_live_parts
 
 PARTIAL_SUFFIX = ".download"
 _READ_BYTES = 2**20
@@ -29,6 +30,7 @@ class PartialBlob:
         return self._path.stat().st_size
 
     def write_bytes(self, offset: int, content: bytes | bytearray | memoryview) -> None:
+        yield_to_live_parts()
         with self._path.open("r+b") as file:
             file.seek(offset)
             file.write(content)
@@ -52,6 +54,7 @@ class PartialBlob:
         with self._path.open("r+b", buffering=0) as file:
             with suppress_media_errors():  # The digest then differs.
                 while chunk := file.read(_READ_BYTES):
+                    yield_to_live_parts()
                     hasher.update(chunk)
             if is_intact := hasher.hexdigest() == self._digest:
                 os.fsync(file.fileno())

@@ -1,4 +1,4 @@
-"""The cores that this process may use, and a thread's priority on them."""
+"""The cores that this process may use, and which of them a thread runs on."""
 
 import contextlib
 import ctypes
@@ -8,9 +8,7 @@ import sys
 
 from refbank.system.cgroups import read_core_limit
 
-# Mild, because such a thread sometimes holds the GIL, and then scoring waits for it.
-_NICENESS = 5
-_WINDOWS_BELOW_NORMAL_PRIORITY = -1
+_libc = ctypes.PyDLL(None) if sys.platform == "linux" else None  # Its calls keep the GIL.
 
 
 def count_available_cores() -> int:
@@ -22,12 +20,17 @@ def count_available_cores() -> int:
     return max(math.floor(min(core_count, read_core_limit())), 1)
 
 
-def lower_thread_priority() -> None:
-    """Make the calling thread yield its core to scoring threads, if the system permits that."""
-    if sys.platform == "win32":
-        kernel32 = ctypes.windll.kernel32
-        thread = ctypes.c_void_p(kernel32.GetCurrentThread())
-        kernel32.SetThreadPriority(thread, _WINDOWS_BELOW_NORMAL_PRIORITY)
-    elif sys.platform == "linux":  # Elsewhere the priority belongs to the whole process.
-        with contextlib.suppress(AttributeError, OSError):
-            os.nice(_NICENESS)
+def claim_core(used_cores: set[int]) -> None:
+    """Add the calling thread's core to `used_cores`. If it is among them, first move to another.
+
+    Linux may wake a thread on its waker's core if the others are busy at that moment, and then
+    leaves both there for tens of milliseconds. The thread's affinity is the same afterwards.
+    """
+    if _libc is None:
+        return
+    if _libc.sched_getcpu() in used_cores:
+        with contextlib.suppress(AttributeError, OSError):  # The latter if no core is left.
+            allowed_cores = os.sched_getaffinity(0)
+            os.sched_setaffinity(0, allowed_cores - used_cores.copy())
+            os.sched_setaffinity(0, allowed_cores)
+    used_cores.add(_libc.sched_getcpu())

@@ -7,9 +7,8 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from refbank.replication.threads import yield_to_live_searches
 from refbank.search.cpu.runtime.threads import Slice, redirect_threads
-from refbank.system.cores import lower_thread_priority
+from refbank.system.priority import lower_thread_priority, yield_to_live_parts
 from refbank.thread_pool import ThreadPool
 
 # A low priority alone leaves these threads a quarter of each core that a live part needs.
@@ -17,13 +16,13 @@ _SLICE_SECONDS = 0.002
 
 
 def _run_slices(run_slice: Slice) -> None:
-    yield_to_live_searches()
+    yield_to_live_parts()
     while not run_slice(_SLICE_SECONDS):
-        yield_to_live_searches()
+        yield_to_live_parts()
 
 
 def _run_item(function: Callable[[Any], Any], item: object) -> Any:
-    yield_to_live_searches()
+    yield_to_live_parts()
     with redirect_threads(map, _run_slices):
         return function(item)
 

@@ -11,16 +11,16 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from refbank.protocol.ledger import Receipt
-from refbank.replication.threads import iterate_between_live_searches
 from refbank.station.contributions.reference_set import PatchOrigins, decode_patch_origins
 from refbank.station.database import Database
+from refbank.system.priority import iterate_between_live_parts
 from refbank.vectors import Vectors, compute_vectors_digest
 
 Fingerprints = NDArray[np.uint64]
 
 
 def compute_fingerprints(vectors: Vectors) -> Fingerprints:
-    rows = iterate_between_live_searches(vectors)
+    rows = iterate_between_live_parts(vectors)
     return np.frombuffer(b"".join(blake3(row.tobytes()).digest(8) for row in rows), "<u8")
 
 

@@ -14,9 +14,9 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.origins import Approval
-from refbank.replication.threads import yield_to_live_searches
 from refbank.station.contributions.budgets import Budgets
 from refbank.station.database import Database
+from refbank.system.priority import yield_to_live_parts
 from refbank.vectors import Vectors, convert_to_rows
 
 _SEGMENT_BYTES = 4 * 2**20
@@ -286,7 +286,7 @@ class ReferenceSet:
 
     def read_patches(self, array_id: int, row_indices: NDArray[np.intp]) -> Vectors | None:
         """Return None if the segment is evicted or corrupt."""
-        yield_to_live_searches()
+        yield_to_live_parts()
         vectors = self._database.read_vectors(array_id)
         return None if vectors is None else vectors[row_indices]
 

@@ -7,7 +7,6 @@ import time
 import numpy as np
 
 from refbank.protocol.origins import MAX_ORIGINAL_COUNT, ApprovalRows, Original, Origins
-from refbank.replication.threads import iterate_between_live_searches
 from refbank.station.contributions.outbox import (
     Fingerprints,
     Outbox,
@@ -21,6 +20,7 @@ from refbank.station.contributions.reference_set import (
     ReferenceSet,
     create_patch_origins,
 )
+from refbank.system.priority import iterate_between_live_parts
 
 
 def read_row_origins(
@@ -76,7 +76,7 @@ def create_origins(reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEnt
     """Describe all rows of `entry` for its upload."""
     rows: dict[int, dict[int, int | None]] = {}
     origins = read_row_origins(reference_set, outbox, entry)[1].tolist()
-    for row_index, (batch_id, index) in enumerate(iterate_between_live_searches(origins)):
+    for row_index, (batch_id, index) in enumerate(iterate_between_live_parts(origins)):
         rows.setdefault(batch_id, {})[row_index] = None if index == UNKNOWN_PATCH_INDEX else index
     approvals = tuple(
         ApprovalRows(

@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -23,10 +23,12 @@ from refbank.search import ExactIndex
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.storage.blobs import BlobStore
 from refbank.system.files import create_directory
+from refbank.system.priority import yield_to_live_parts
 
 MIN_SHARD_BYTES = 2**24  # of float32 rows; a smaller shard opens about as fast from its segments
 _MAX_UNSTORED_VALUE_COUNT = 2**20  # A restart encodes these in about 0.2 s.
 _MIN_ARRAY_BYTES = 2**19  # A larger array has a file of its own, which is written only once.
+_BLOCK_BYTES = 2**20
 _KIND, _INDEX_NAME, _ROWS_PREFIX = "shard-codes", "index-1", "rows:"
 
 logger = logging.getLogger(__name__)
@@ -36,6 +38,13 @@ class _Entry(msgspec.Struct, frozen=True):
     layout: ShardLayout
     dimension: int
     digests: list[str]
+
+
+def _split_blocks(chunks: Iterable[bytes | memoryview]) -> Iterator[memoryview]:
+    for chunk in chunks:
+        for start in range(0, len(chunk), _BLOCK_BYTES):
+            yield_to_live_parts()
+            yield memoryview(chunk)[start : start + _BLOCK_BYTES]
 
 
 class StoredCodes:
@@ -77,10 +86,10 @@ class StoredCodes:
 
     def _write_arrays(self, arrays: Arrays) -> str:
         chunks, hasher = encode_segment(_KIND, arrays), blake3()
-        for chunk in chunks:
-            hasher.update(chunk)
+        for block in _split_blocks(chunks):
+            hasher.update(block)
         digest = hasher.hexdigest()
-        return digest if digest in self._blobs else self._blobs.write(chunks)
+        return digest if digest in self._blobs else self._blobs.write(_split_blocks(chunks))
 
     def _write_entry(self, shard: OpenShard) -> _Entry:
         arrays = shard.change_residency("codes").index.get_codes()

@@ -26,6 +26,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from refbank.forks import cached_property
 from refbank.search.cpu.runtime.compiler import Kernel
+from refbank.system.priority import yield_low_priority_thread
 
 # Annotations of values that exist only in compiled code.
 Pointer = Any
@@ -109,6 +110,7 @@ class Struct:
 
     def run_kernel(self, kernel: Kernel, *arguments: Any) -> Any:
         """Call an entry point, which reads its first argument with `view_struct`."""
+        yield_low_priority_thread()
         return kernel(self._bytes, *arguments)
 
 

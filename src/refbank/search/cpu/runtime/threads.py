@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from typing import Any, Protocol, TypeVar
 
 from refbank.system.blas import limit_blas_threads as limit_blas_threads
+from refbank.system.cores import claim_core
 from refbank.thread_pool import ThreadPool
 
 # About a millisecond of work on rows, which amortizes handing it to a thread.
@@ -67,8 +68,14 @@ def run_on_threads(function: Callable[[int], object], call_count: int, thread_co
     if call_count <= 1 or getattr(_pools, "map_items", None):
         map_in_threads(function, range(call_count), thread_count)
         return
-    executor = _get_executor(thread_count)
-    futures = [executor.submit(function, number) for number in range(1, call_count)]
+    executor, used_cores = _get_executor(thread_count), set[int]()
+
+    def run_on_own_core(number: int) -> None:
+        claim_core(used_cores)
+        function(number)
+
+    claim_core(used_cores)
+    futures = [executor.submit(run_on_own_core, number) for number in range(1, call_count)]
     try:
         function(0)
     finally:

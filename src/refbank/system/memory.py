@@ -12,6 +12,7 @@ import psutil
 from refbank.system.cgroups import read_memory_limits
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_MAX_REUSED_BYTES = 24 * 2**20  # A part of 3,136 x 1,536 has 19 MB.
 
 
 def _read_machine_memory() -> tuple[int, int]:
@@ -42,8 +43,8 @@ def reuse_request_buffers() -> None:
     """Have glibc keep freed buffers, instead of mapping and zeroing new ones for each request."""
     if platform.libc_ver()[0] == "glibc":
         libc = ctypes.CDLL(None)
-        libc.mallopt(_M_MMAP_THRESHOLD, 16 * 2**20)
-        libc.mallopt(_M_TRIM_THRESHOLD, 32 * 2**20)
+        libc.mallopt(_M_MMAP_THRESHOLD, _MAX_REUSED_BYTES)
+        libc.mallopt(_M_TRIM_THRESHOLD, 2 * _MAX_REUSED_BYTES)
 
 
 def release_free_memory() -> None:

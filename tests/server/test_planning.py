@@ -1,11 +1,13 @@
 from collections import Counter
 from dataclasses import replace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
 from refbank.protocol.messages import Member, PartType, PartTypeSettings
 from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand, Host, plan_placement
+from refbank.server.scoring.statistics import compute_demand_seconds
 
 GIB = 2**30
 
@@ -123,6 +125,21 @@ def test_rising_load_only_adds_replicas():
         previous, plan = plan, plan_placement(load_plan(hosts, plan), demands)
         assert list_replicas(previous) <= list_replicas(plan)
     assert count_replicas(plan["p0"]) >= 5
+
+
+@pytest.mark.parametrize(
+    ("host_count", "receive_seconds", "replica_count"),
+    [(96, 0.012, 2), (96, 3.3, 14), (24, 3.3, 6)],
+)
+def test_bank_behind_saturated_links_gets_more_replicas(host_count, receive_seconds, replica_count):
+    """Of 1,440 parts/s, its two nodes receive and search only 110."""
+    hosts, job = (
+        create_hosts(host_count),
+        Mock(used_seconds=0.0055, receive_seconds=receive_seconds),
+    )
+    hosts = load_plan(hosts, plan_placement(hosts, [create_demand("p")]))
+    demand = replace(create_demand("p", 110 * compute_demand_seconds(job, 4)), parts_per_second=110)
+    assert count_replicas(plan_placement(hosts, [demand])["p"]) == replica_count
 
 
 def test_cheap_searches_still_get_replicas_for_their_request_rate():

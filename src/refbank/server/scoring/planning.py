@@ -34,6 +34,7 @@ MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
 _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
 _MAX_FILL_RATIO = 0.9  # of a moved bank's destination, after the move, to its source before it
 _MAX_PENDING_COUNT = 4  # unfinished loads, beyond which no replica is added for load or moved
+_HOSTS_PER_PENDING_LOAD = 8  # A large cluster adds more replicas for load at once.
 _BLOCK_ITEM_COUNT, _PAUSE_SECONDS = 16, 1e-5
 
 
@@ -289,13 +290,14 @@ class _Planner:
                 if not self._keep_replica(demand):
                     break
         utilizations, pending_count = self._compute_utilizations(), self._count_pending_loads()
+        max_pending_count = max(_MAX_PENDING_COUNT, len(self._hosts) // _HOSTS_PER_PENDING_LOAD)
         any_member = min(self._hosts, key=lambda member: member.node_id)
         queue = [(-self._compute_share(d, any_member), index) for index, d in enumerate(demands)]
         heapq.heapify(queue)
         while queue:
             demand = demands[index := heapq.heappop(queue)[1]]
             previous = set(self.plan[demand.name])
-            if self._add_replica_if_busy(demand, utilizations, pending_count < _MAX_PENDING_COUNT):
+            if self._add_replica_if_busy(demand, utilizations, pending_count < max_pending_count):
                 added = self.plan[demand.name].keys() - previous
                 pending_count += any(demand.name not in self._hosts[m].loaded_counts for m in added)
                 utilizations = self._compute_utilizations()

@@ -32,7 +32,7 @@ from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.phases import record_phases
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
-from refbank.server.scoring.statistics import ScoringStatistics
+from refbank.server.scoring.statistics import ScoringStatistics, compute_demand_seconds
 from refbank.server.scoring.workers import ScoringWorkers
 from refbank.storage.blobs import MissingBlobError
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -205,9 +205,8 @@ class ScoringService:
             if is_live:
                 record_phases(job, now := time.monotonic())
                 latency_seconds = now - job.created_at
-            self.statistics.record_request(
-                name, caller, part_count, job.used_seconds, latency_seconds
-            )
+            seconds = compute_demand_seconds(job, self.workers.thread_count)
+            self.statistics.record_request(name, caller, part_count, seconds, latency_seconds)
             epoch = self._coordinator.catalog.epoch
             deliver_result(job, ScoreResult(manifest.version, manifest.digest, *outcome, epoch))
 

@@ -12,9 +12,13 @@ import numpy as np
 
 from refbank.protocol.messages import Credential
 from refbank.server.scoring.fair_queue import compute_allowance
+from refbank.server.scoring.searches import SearchJob
 
 _WINDOW_SECONDS = 10.0
 _MAX_SAMPLE_COUNT = 2000
+# A node with this many parts in transit counts as fully busy. Behind a saturated link it has about
+# 180, and searches so few that their time calls for no replica. Otherwise it has at most 4.
+_SATURATING_TRANSIT_COUNT = 200
 
 
 class ScoringLoad(msgspec.Struct, frozen=True, kw_only=True):
@@ -29,6 +33,11 @@ class _Sample(NamedTuple):
     part_count: float
     thread_seconds: float
     latency_seconds: float | None  # None for a background call, which waits by design
+
+
+def compute_demand_seconds(job: SearchJob, thread_count: int) -> float:
+    """Return the thread time that `job` counts as, on a node with `thread_count` workers."""
+    return job.used_seconds + job.receive_seconds * thread_count / _SATURATING_TRANSIT_COUNT
 
 
 def _summarize_samples(samples: Sequence[_Sample], seconds: float) -> ScoringLoad:

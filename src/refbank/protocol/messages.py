@@ -89,7 +89,9 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     creation_epoch: int = 0  # Entries from an earlier epoch are a lost part type's orphans.
 
 
-class Member(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class Member(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, cache_hash=True
+):
     """A node, as the membership list records it."""
 
     node_id: str

@@ -7,12 +7,13 @@ import heapq
 import itertools
 import threading
 import time
-from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
 
 from refbank.forks import cached_property
+from refbank.protocol.limits import MAX_PART_TYPE_COUNT
 from refbank.protocol.messages import Member, PartType
 from refbank.server.cluster.peers import rank_members
 
@@ -46,6 +47,12 @@ def _iterate_with_pauses(items: Iterable[T]) -> Iterator[T]:
         if is_background and index % _BLOCK_ITEM_COUNT == 0:
             time.sleep(_PAUSE_SECONDS)
         yield item
+
+
+@functools.lru_cache(maxsize=4)
+def _get_ranker(members: tuple[Member, ...]) -> Callable[[str], list[Member]]:
+    """Return `rank_members` of a part type's name. Its results outlast a plan, and are shared."""
+    return functools.lru_cache(MAX_PART_TYPE_COUNT)(functools.partial(rank_members, members))
 
 
 @dataclass(frozen=True)
@@ -98,9 +105,9 @@ class _Planner:
     ) -> None:
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
         self._smallest_host = min(hosts, key=lambda host: host.core_count)
-        self._rankings = {
-            d.name: rank_members(self._hosts, d.name) for d in _iterate_with_pauses(demands)
-        }
+        self._rank_hosts = _get_ranker(tuple(self._hosts))
+        self._busy_demands = [d for d in demands if d.core_count or d.parts_per_second]
+        self._holders = self._list_holders()
         self._used_bytes: Counter[Member] = Counter(used_bytes)
         self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
         self._kept = self._select_kept_holders()
@@ -108,14 +115,21 @@ class _Planner:
         self._reserved_bytes: dict[Member, dict[str, int]] = {member: {} for member in self._hosts}
         for demand in _iterate_with_pauses(demands):
             name, replica_count = demand.name, demand.part_type.settings.replica_count
-            holders = [m for m in self._rankings[name] if name in self._hosts[m].loaded_counts]
             is_complete = len(self._kept[name]) >= replica_count
-            for member in self._kept[name] if is_complete else holders[:replica_count]:
+            for member in self._kept[name] if is_complete else self._holders[name][:replica_count]:
                 shard_count = self._hosts[member].loaded_counts[name]
                 self._reserved_bytes[member][name] = shard_count * demand.shard_bytes
         self._reserved_totals = Counter(
             {m: sum(r.values()) for m, r in self._reserved_bytes.items()}
         )
+
+    def _list_holders(self) -> dict[str, list[Member]]:
+        """Return the nodes that have shards of each bank, by rank."""
+        holders: dict[str, list[Member]] = {demand.name: [] for demand in self._demands}
+        for member, host in self._hosts.items():
+            for name in holders.keys() & host.loaded_counts.keys():
+                holders[name].append(member)
+        return {name: rank_members(holders[name], name) for name in _iterate_with_pauses(holders)}
 
     def _accepts_whole_bank(self, member: Member, demand: Demand) -> bool:
         shard_count = demand.part_type.shard_count
@@ -127,17 +141,17 @@ class _Planner:
 
     def _select_kept_holders(self) -> dict[str, list[Member]]:
         """Return the nodes that keep each whole bank. The fullest ones drop surplus replicas."""
-        held_bytes = {
-            member: sum(host.loaded_counts.get(d.name, 0) * d.shard_bytes for d in self._demands)
-            for member, host in self._hosts.items()
-        }
+        held_bytes = Counter[Member]()
+        for demand in _iterate_with_pauses(self._demands):
+            for member in self._holders[demand.name]:
+                shard_count = self._hosts[member].loaded_counts[demand.name]
+                held_bytes[member] += shard_count * demand.shard_bytes
         kept = {}
         for demand in _iterate_with_pauses(self._demands):
             kept[demand.name] = holders = [
                 member
-                for member in self._rankings[demand.name]
-                if self._hosts[member].loaded_counts.get(demand.name)
-                == demand.part_type.shard_count
+                for member in self._holders[demand.name]
+                if self._hosts[member].loaded_counts[demand.name] == demand.part_type.shard_count
                 and self._accepts_whole_bank(member, demand)
             ]
             while len(holders) > demand.part_type.settings.replica_count:
@@ -211,20 +225,29 @@ class _Planner:
             self._reserved_totals[member] -= self._reserved_bytes[member].pop(demand.name, 0)
         return True
 
-    def _list_whole_hosts(self, demand: Demand, members: Sequence[Member]) -> list[Member]:
-        return [
+    def _select_whole_hosts(self, demand: Demand, members: Iterable[Member]) -> Iterator[Member]:
+        return (
             m
             for m in members
             if self._accepts_whole_bank(m, demand)
             and demand.bank_bytes <= self._hosts[m].memory_bytes
-        ]
+        )
+
+    def _place_within_budget(self, demand: Demand) -> bool:
+        """Add a whole replica on the first node with room. It seldom looks at more than three."""
+        return any(
+            self._compute_fill(member, demand.bank_bytes) <= 1
+            and self._count_free_shards(demand, 1.0, member) >= demand.part_type.shard_count
+            and self._place_replica(demand, [member], 1.0)
+            for member in self._select_whole_hosts(demand, self._rank_hosts(demand.name))
+        )
 
     def _place_with_least_overcommit(
         self, demand: Demand, members: Sequence[Member], max_overcommit: float
     ) -> bool:
         """Leaving rows on a disk is better than splitting a bank that one node could hold."""
         overcommits = [step for step in _DISK_OVERCOMMITS if step <= max_overcommit]
-        candidates = self._list_whole_hosts(demand, members)
+        candidates = self._select_whole_hosts(demand, members)
         for step, member in itertools.product(overcommits, candidates):
             if self._count_free_shards(demand, step, member) >= demand.part_type.shard_count:
                 return self._place_replica(demand, [member], step)
@@ -243,10 +266,10 @@ class _Planner:
             for index in range(min(demand.part_type.settings.replica_count, len(self._hosts)))
         ]
         for index, demand in _iterate_with_pauses(sorted(requests, key=lambda request: request[0])):
-            members, limit = self._rankings[demand.name], MAX_DISK_OVERCOMMIT
-            if self._keep_replica(demand):
+            if self._keep_replica(demand) or self._place_within_budget(demand):
                 continue
-            if self._list_whole_hosts(demand, members):
+            members, limit = self._rank_hosts(demand.name), MAX_DISK_OVERCOMMIT
+            if any(self._select_whole_hosts(demand, members)):
                 # Beyond the budgets, the emptiest node takes it, and not the first.
                 members = sorted(
                     members,
@@ -276,7 +299,7 @@ class _Planner:
 
     def _compute_utilizations(self) -> dict[Member, float]:
         utilizations = dict.fromkeys(self._hosts, 0.0)
-        for demand in _iterate_with_pauses(self._demands):
+        for demand in _iterate_with_pauses(self._busy_demands):
             for member, shards in self.plan[demand.name].items():
                 fraction = len(shards) / demand.part_type.shard_count
                 utilizations[member] += fraction * self._compute_share(demand, member)
@@ -314,7 +337,7 @@ class _Planner:
         replica_count = self._count_replicas(demand) + 1
         expected = {
             m: utilizations[m] + demand.compute_utilization(self._hosts[m]) / replica_count
-            for m in self._rankings[demand.name]
+            for m in self._rank_hosts(demand.name)
         }
         holders = {m for m in expected if demand.name in self._hosts[m].loaded_counts}
         members = sorted(
@@ -332,7 +355,7 @@ class _Planner:
 
     def _find_destination(self, demand: Demand, source: Member) -> Member | None:
         """It must stay less full than `source`, or `_select_kept_holders` would undo the move."""
-        ranking, source_fill = self._rankings[demand.name], self._compute_fill(source)
+        ranking, source_fill = self._rank_hosts(demand.name), self._compute_fill(source)
         preferred = ranking[: ranking.index(source)]
         for member in sorted(ranking, key=self._compute_fill) if source_fill > 1 else preferred:
             fill = self._compute_fill(member, demand.bank_bytes)
@@ -347,11 +370,15 @@ class _Planner:
         return None
 
     def _move_replica(self, demands: Sequence[Demand]) -> bool:
+        whole_banks: defaultdict[Member, list[Demand]] = defaultdict(list)
+        for demand in _iterate_with_pauses(demands):
+            for member, shards in self.plan[demand.name].items():
+                if len(shards) == demand.part_type.shard_count:
+                    whole_banks[member].append(demand)
         for source in sorted(self._hosts, key=lambda m: (-self._compute_fill(m), m.node_id)):
-            for demand in _iterate_with_pauses(demands):
-                assignment = self.plan[demand.name]
-                is_whole = len(assignment.get(source, ())) == demand.part_type.shard_count
-                if is_whole and (destination := self._find_destination(demand, source)):
+            for demand in _iterate_with_pauses(whole_banks[source]):
+                if destination := self._find_destination(demand, source):
+                    assignment = self.plan[demand.name]
                     assignment[destination] = assignment.pop(source)
                     self._used_bytes[source] -= demand.bank_bytes
                     self._used_bytes[destination] += demand.bank_bytes

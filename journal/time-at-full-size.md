@@ -68,8 +68,56 @@ node, and 5.3 in the tunnel and the kernel. So the steady state is the tunnel's 
 | An idle bank with 2 replicas gets 1,440 parts/s for 70 s | Timeouts | **92%, and it never got a third replica** |
 | The real bank, in the steady state | 125; p50 46 | 0 |
 
+## What broke, and what changed
+
+**A bank that suddenly became busy got no replica.** Demand was the search time of the served parts. The two
+nodes' links were saturated, so they searched 110 parts/s, which is too little for a third replica. Refusals
+could not be counted instead: a part's header follows its body, and most bodies never arrived. What did
+show it was the number of parts in transit to a node, 172 and 184 against at most 4.1 on the 94 others.
+A node with 200 now counts as fully busy. I rejected a threshold on the time in transit, because a slow
+link to a plant would then add replicas without end; the sum of those times does not grow with the replicas.
+A cluster now also adds one replica for each 8 nodes at once, instead of 4 in all, gathers the loads of 96 nodes
+every 5 s instead of 13, and waits 10 s for each instead of 2.
+
+**Creating part types collapsed to 4 a second.** Each creation was conditional on all others, so of 144
+callers one succeeded in each round, and each failure was announced to all 174 nodes. A small bank's creation
+now depends only on similar names. A backoff would have been simpler, but a caller that has just succeeded
+has none, and would starve the others until their timeout.
+
+**The status reported no quorum** while 12,000 pending uploads took over 4 s to read. It now asks the quorum first.
+
+**A merge worker ended with a RecursionError** in NumPy's lazy import of `numpy.ma`, which two threads had reached
+together. 65 attempts did not reproduce it. The module is now imported before any thread starts.
+
+The duplicate merges, the restarts at a higher priority and seven workers that ran out of memory led to
+changes in the merge's scheduling.
+
 ## Two narrower questions
 
-Do 174 nodes now create and publish 3,000 small part types in a few minutes? That depends on the number of
-nodes, not on the banks, but 174 nodes with their workers do not fit on one machine. 24 machines of 4 cores
-hold them. And does one part type's merge scale over a real network? Eight of those machines answer that.
+Do 174 nodes now create 3,000 small part types in a few minutes? That depends on the number of nodes, not on
+the banks, but 174 nodes with their workers do not fit on one machine. 24 machines of 4 cores held them.
+
+Creation ran at 20 to 27 a second, and **planning took about 70% of all CPU time**, since every node plans
+every bank. A plan visited each node for each bank several times. It now starts from each bank's holders,
+and keeps the rankings. 2,500 random plans are identical to the earlier ones. CPU seconds for 3,100 banks on
+96 nodes, in three alternations on one core:
+
+| | Before | After |
+| --- | --- | --- |
+| The first plan | 0.95, 0.93, 0.91 | 0.26, 0.32, 0.25 |
+| Later ones | 0.38 to 0.51 | 0.07 to 0.14 |
+
+Does one part type's merge scale over a network? **Not in this run** of `benchmarks.merging.burst --capacity 500000
+--upload-counts 600 1` at 91c760c5, on machines of 4 Zen 4 cores. The hosts stole 2% of the single machine
+and 6 to 34% of the five, so it shows no gain, and not the size of a loss.
+
+| Nodes | Acknowledged, s | Repair | Indexes | Copies and loading | Published | Cores that the workers used |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 20 | 70 | 14 | 2 | 111 | 2.3 |
+| 5 | 53 | 78 | 25 | 11 | 166 | 1.3 on the merger, and 0.4 to 1.0 on each other node |
+
+## The second run
+
+The first run lacked most of the small part types, so the full size is still unmeasured. Does it hold with
+all 3,000 and their traffic? And do the changes to the demand and to the merges work among 100 large banks?
+It needs the same machines, for half as long a load.

@@ -124,12 +124,22 @@ class Trials:
         """Of the node processes alone: merge workers use the time that scoring leaves."""
         return sum(sum(process.cpu_times()[:2]) for process in self.processes)
 
+    def read_runnable_seconds(self):
+        """Return how long the nodes' threads have waited for a core."""
+        seconds = 0.0
+        for process in self.processes:
+            for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat"):
+                with contextlib.suppress(OSError):
+                    seconds += int(path.read_text().split()[1]) / 1e9
+        return seconds
+
     def run_trial(self, rate, label="trial"):
         """Return whether `rate` is sustained."""
         self.load.connect_stations(rate)
         if self.results and next(reversed(self.results.values()))["refused"]:
             self.load.send_parts(0.2 * rate, RECOVERY_SECONDS)  # Clients forget the overload.
         phases, cpu_seconds = read_phases(self.config), self.read_cpu_seconds()
+        runnable_seconds = self.read_runnable_seconds()
         _, latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
         served = latencies[np.isfinite(latencies)]
         percentiles, count = compute_percentiles(served), max(len(served), 1)
@@ -140,6 +150,7 @@ class Trials:
             "p99_ms": percentiles.p99,
             "mean_ms": served.sum() / count,
             "node_cpu_ms": 1000 * (self.read_cpu_seconds() - cpu_seconds) / count,
+            "runnable_ms": 1000 * (self.read_runnable_seconds() - runnable_seconds) / count,
             "client_cpu_ms": 1000 * client_seconds / len(latencies),
         }
         print(f"{label} {rate:.0f}/s:", *(f"{key}={value:.4g}" for key, value in result.items()))

@@ -51,9 +51,9 @@ _MAX_MERGED_SECONDS, _MAX_SHARED_SECONDS = 0.045, 0.2
 _MAX_MERGED_PATCH_COUNT = 10_240  # one batch of the kernel
 _MERGE_SCAN_COUNT = 64
 # A search gets a worker for this much of its time before later jobs start, and from idle workers.
-# Short jobs gain more from the efficiency of few workers than from running one at a time.
-_SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER = 0.025, 0.015
-_LONG_JOB_SECONDS, _SECONDS_PER_LONG_JOB_WORKER = 0.05, 0.004
+# Each worker adds CPU time, but parts that take a large share of the latency target gain more from
+# running one at a time. So the workers of a job longer than this grow with the cube of its time.
+_SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER, _LONG_JOB_SECONDS = 0.025, 0.015, 0.05
 _MAX_OTHER_BATCH_COUNT = 2  # whose tasks fill the waits of a worker
 _ORDINARY_TRAFFIC_SECONDS = 10.0  # after an ordinary job, the next one is expected for this long
 
@@ -137,16 +137,15 @@ class Batch(Generic[J]):
         seconds = (first.allowed_seconds - first.used_seconds) * len(self.jobs)
         return 0.0 if first.is_delayed else seconds
 
-    @property
-    def is_long(self) -> bool:
-        """Return whether its jobs gain from running one at a time, on all workers."""
+    def count_workers(self, seconds_per_worker: float) -> int:
         seconds = max(self.estimated_seconds, self.used_seconds)
-        return seconds > _LONG_JOB_SECONDS * len(self.jobs) and not self.jobs[0].is_delayed
+        excess = max(seconds / len(self.jobs) / _LONG_JOB_SECONDS, 1.0)
+        return math.ceil(seconds / seconds_per_worker * excess**2)
 
-    def count_workers(self, seconds_per_worker: float = _SECONDS_PER_WORKER) -> int:
-        seconds = max(self.estimated_seconds, self.used_seconds)
-        divisor = _SECONDS_PER_LONG_JOB_WORKER if self.is_long else seconds_per_worker
-        return math.ceil(seconds / divisor)
+    @property
+    def planned_worker_count(self) -> int:
+        """Return how many workers it gets before later jobs start."""
+        return 1 if self.jobs[0].is_delayed else self.count_workers(_SECONDS_PER_WORKER)
 
     def has_room(self, seconds_per_worker: float) -> bool:
         return self.is_joinable and self.worker_count < self.count_workers(seconds_per_worker)
@@ -316,7 +315,7 @@ class FairQueue(Generic[J]):
 
     def _start_batch(self, first: J, idle_count: int) -> Batch[J]:
         batch, patch_count = Batch([first], first.estimated_seconds), first.patch_count
-        if first.merge_key is not None and len(self.waiting) > 1 and not batch.is_long:
+        if first.merge_key is not None and len(self.waiting) > 1:
             candidates = [
                 job
                 for job in self.waiting[:_MERGE_SCAN_COUNT]
@@ -361,7 +360,9 @@ class FairQueue(Generic[J]):
         if not self.waiting or self.waiting[0].is_delayed or self._worker_count <= 2:
             return False
         batches = [batch for batch in self.running if not batch.jobs[0].is_delayed]
-        return len(batches) <= _MAX_OTHER_BATCH_COUNT and all(b.is_long for b in batches)
+        return len(batches) <= _MAX_OTHER_BATCH_COUNT and all(
+            batch.planned_worker_count >= self._worker_count for batch in batches
+        )
 
     def claim_work(self, idle_count: int) -> tuple[Batch[J], bool] | None:
         """Return a batch, and whether the worker starts it. Otherwise it joins for one slice."""
@@ -372,10 +373,10 @@ class FairQueue(Generic[J]):
 
     def list_other_batches(self, batch: Batch[J]) -> list[Batch[J]]:
         """Return the batches on which a worker of `batch` works while that one has no task."""
-        if not batch.is_long:
+        if batch.planned_worker_count <= 1:
             return []
-        others = [b for b in self.running if b is not batch and b.is_joinable and b.is_long]
-        return others[:_MAX_OTHER_BATCH_COUNT]
+        others = (b for b in self.running if b is not batch and b.planned_worker_count > 1)
+        return [other for other in others if other.is_joinable][:_MAX_OTHER_BATCH_COUNT]
 
     def expects_ordinary_jobs(self, now: float) -> bool:
         return now < self._ordinary_job_at + _ORDINARY_TRAFFIC_SECONDS

@@ -208,8 +208,7 @@ class ScoringWorkers:
 
     def _run_job(self, batch: Batch[Job], search: _Search, job_slice: Slice) -> None:
         """Complete one of the search's kernel calls."""
-        if batch.is_long:
-            job_slice.thread_count = min(batch.count_workers(), self.thread_count)
+        job_slice.thread_count = max(min(batch.planned_worker_count, self.thread_count), 1)
         with self._lock:
             search.run_slice, search.charged_seconds, batch.is_joinable = job_slice, 0.0, True
             self._wake_worker()

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import pytest
 
 from refbank.errors import OverloadedError
+from refbank.protocol.call_options import Extension
 from refbank.protocol.messages import Credential
 from refbank.server.scoring.fair_queue import MAX_BACKLOG_SECONDS, FairQueue, Job
 from refbank.server.scoring.statistics import ScoringStatistics
@@ -216,7 +217,7 @@ def test_short_search_gets_workers_before_later_jobs_and_more_idle_ones(seconds,
 
 def test_oldest_long_search_gets_all_workers_but_those_that_start_the_next_two():
     node, flows = SimulatedNode(16), [(f"s{index}", "live", "door") for index in range(6)]
-    node.run(1.0, *((1.0, flow, 0.08) for flow in flows))
+    node.run(1.0, *((1.0, flow, 0.12) for flow in flows))
     jobs = [node.submit_job(flow, merge_key="v1") for flow in flows]
     for _ in range(16):
         node.queue.claim_work(0)[0].is_joinable = True
@@ -232,6 +233,33 @@ def test_station_of_a_heavy_part_type_is_ordinary_on_a_large_node(worker_count, 
     stations = [(0.5, (f"s{index}", "live", "door")) for index in range(6)]
     node.run(10.0, *stations, (2.0, heavy, 0.64))
     assert node.submit_job(heavy).is_delayed == is_delayed
+
+
+@pytest.mark.parametrize("first_count", [3, 5, 6])
+def test_announced_parts_of_a_line_spread_evenly_over_two_nodes(first_count):
+    nodes, flows = (
+        [SimulatedNode(2), SimulatedNode(2)],
+        [(f"s{i}", "live", "door") for i in range(6)],
+    )
+    for node in nodes:
+        node.run(1.0, *((1.0, flow) for flow in flows))
+
+    def probe_node(index, flow, other_seconds=None):
+        extension = Extension(announces_part=True, other_backlog_seconds=other_seconds)
+        return (
+            nodes[index].queue.answer_probe(flow[:2], nodes[index].now, extension).backlog_seconds
+        )
+
+    indices = [int(position >= first_count) for position in range(6)]
+    # In a tie, a part stays with its first node, whatever the rounding.
+    backlogs = [0.999 * probe_node(*pair) for pair in zip(indices, flows, strict=True)]
+    choices = [
+        1 - index if probe_node(1 - index, flow, backlog) < backlog else index
+        for index, flow, backlog in zip(indices, flows, backlogs, strict=True)
+    ]
+    assert sum(choices) == 3
+    nodes[0].run(0.1)
+    assert probe_node(0, HEALTHY) == 0
 
 
 def record_requests(statistics, credential_id, role, thread_seconds, latency_seconds):

@@ -34,6 +34,9 @@ class Extension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The encoded options. Unknown fields are ignored, so that later releases can add some."""
 
     part_type: str | None = None  # of a probe
+    # The probe's part follows, unless the node's backlog is at least that of another replica.
+    announces_part: bool = False
+    other_backlog_seconds: float | None = None
     priority: Priority | None = None
     timeout_seconds: Annotated[float, Meta(ge=0)] | None = None
     caller: Credential | None = None  # on whose behalf a gateway asks; only a node may set it
@@ -60,10 +63,18 @@ class CallOptions:
     def timeout_seconds(self) -> float | None:
         return None if self.deadline is None else max(self.deadline - time.monotonic(), 0.0)
 
-    def encode_extension(self, part_type: str | None = None) -> bytes:
+    def encode_extension(
+        self,
+        part_type: str | None = None,
+        *,
+        announces_part: bool = False,
+        other_backlog_seconds: float | None = None,
+    ) -> bytes:
         """Return what to append to a frame's header."""
         extension = Extension(
             part_type=part_type,
+            announces_part=announces_part,
+            other_backlog_seconds=other_backlog_seconds,
             priority=self.priority,
             timeout_seconds=self.timeout_seconds,
             caller=self.caller,

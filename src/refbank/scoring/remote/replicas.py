@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
+import functools
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextvars import ContextVar
@@ -14,7 +15,7 @@ from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.channels import ChannelName
 from refbank.protocol.failover import race_nodes
 from refbank.protocol.messages import Credential, Replica, Route
-from refbank.protocol.node_health import OUTAGE_TIMEOUT_SECONDS, NodeHealth, Status
+from refbank.protocol.node_health import OUTAGE_TIMEOUT_SECONDS, NodeHealth, Probe, Status
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreResult, ShardReply, ShardRequest
 
 Shards = tuple[int, ...]
@@ -144,20 +145,26 @@ class Replicas:
         return [] if all(map(health.is_down, urls)) and self.has_gateway() else urls
 
     async def _compare_backlogs(
-        self, urls: Sequence[str], header: bytes, timeout_seconds: float
+        self, urls: Sequence[str], encode_probe: Callable[..., bytes], timeout_seconds: float
     ) -> tuple[str | None, float]:
         """Return the one of `urls` with the shortest backlog, and that backlog; or (None, 0).
 
+        The probes go out in turn and announce the part, so the cameras of a line see each other.
         Raises OverloadedError if all are full, which spares them from receiving the part.
         """
-        pending = {self._health.start_probe(url, "frames", header): url for url in urls}
+        unprobed_urls, pending = list(urls), dict[Probe, str]()
         backlogs: dict[str, float] = {}
         full_count = 0
-        while pending and 0 not in backlogs.values():
+        while (unprobed_urls or pending) and 0 not in backlogs.values():
+            if unprobed_urls:
+                url, backlog = unprobed_urls.pop(0), min(backlogs.values(), default=None)
+                header = encode_probe(announces_part=True, other_backlog_seconds=backlog)
+                pending[self._health.start_probe(url, "frames", header)] = url
+            seconds = _SECOND_REPLY_SECONDS if unprobed_urls else timeout_seconds
             done, _ = await asyncio.wait(
-                pending, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+                pending, timeout=seconds, return_when=asyncio.FIRST_COMPLETED
             )
-            if not done:
+            if not (done or unprobed_urls):
                 break
             for probe in done:
                 url, outcome = pending.pop(probe), probe.result()
@@ -201,10 +208,9 @@ class Replicas:
         requested_at, refusing_urls, running_urls = time.monotonic(), set[str](), set[str]()
         urls, probed_url = self._list_urls(request, refusing_urls), None
         attempt_count = 0
-
-        def encode_probe() -> bytes:
-            return dataclasses.replace(options, deadline=None).encode_extension(request.part_type)
-
+        encode_probe = functools.partial(
+            dataclasses.replace(options, deadline=None).encode_extension, request.part_type
+        )
         if is_overloaded or estimate.probe_gain_seconds > 0:
             healthy_urls = [
                 url
@@ -214,7 +220,7 @@ class Replicas:
             ]
             if is_overloaded or len(healthy_urls) == 2:
                 probed_url, backlog_seconds = await self._compare_backlogs(
-                    healthy_urls, encode_probe(), hedge_seconds
+                    healthy_urls, encode_probe, hedge_seconds
                 )
                 hedge_seconds += 1.5 * backlog_seconds
 

@@ -140,7 +140,7 @@ class _Session(FrameConnection):
             if extension.part_type:
                 self._node.coordinator.check_part_type_access(self._credential, extension.part_type)
             key = (options.caller.credential_id, options.priority)
-            reply = self.workers.answer_probe(key)
+            reply = self.workers.answer_probe(key, extension)
             self.send_frame(msgspec.json.encode(reply))
             if reply.is_full:  # The client then refuses the part without sending it.
                 record_request(SHARD_SCORES_PATH, OverloadedError.http_status, 0.0)

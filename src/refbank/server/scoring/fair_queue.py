@@ -13,16 +13,17 @@ import operator
 import statistics
 from collections.abc import Collection, Hashable
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from refbank.errors import OverloadedError
-from refbank.protocol.call_options import Priority
+from refbank.protocol.call_options import Extension, Priority
 from refbank.protocol.scores import ProbeReply
 
 MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
 # A node that refuses this share of the ordinary jobs is *shedding*. No queue can absorb its excess,
 # so its probes invite only enough jobs to keep it busy, and none is received in vain.
 _SHEDDING_SHARE, _SHEDDING_BACKLOG_SECONDS = 0.2, 0.09
+_ANNOUNCEMENT_SECONDS = 0.015  # from a probe until its part has arrived, or went elsewhere
 _DECISIONS_PER_WORKER = 100  # over which that share is averaged
 
 # A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.
@@ -87,11 +88,17 @@ class Account:
     base_delay_seconds: float
     usage: DecayingSum = field(default_factory=DecayingSum)
     open_seconds: float = 0.0
+    last_job_seconds: float = 0.0  # estimated
     # By workload. They depend on the patches: a misconfigured camera's cost 1,000 times more.
     seconds_per_patch: dict[Hashable, float] = field(default_factory=dict)
 
     def get_load(self, now: float) -> float:
         return self.usage.get_value(now) + self.open_seconds
+
+
+class _Announcement(NamedTuple):
+    backlog_seconds: float
+    expires_at: float
 
 
 @dataclass(eq=False, kw_only=True)
@@ -162,6 +169,7 @@ class FairQueue(Generic[J]):
         self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
         self.inflow = 0, 0.0  # the requests that are being decrypted, and their longest wait
         self._refused_share = 0.0
+        self._announcements: dict[Account, _Announcement] = {}
         self._accounts: dict[AccountKey, Account] = {}
         self._active_keys: set[AccountKey] = set()  # those that the allowance takes into account
         self._allowed_seconds, self._ranked_at = self._min_allowed_seconds, -math.inf
@@ -248,7 +256,13 @@ class FairQueue(Generic[J]):
         count = _DECISIONS_PER_WORKER * self._worker_count
         self._refused_share += (is_refused - self._refused_share) / count
 
-    def answer_probe(self, key: AccountKey, now: float) -> ProbeReply:
+    def _sum_announcements(self, now: float) -> float:
+        self._announcements = {k: v for k, v in self._announcements.items() if v.expires_at > now}
+        return sum(announcement.backlog_seconds for announcement in self._announcements.values())
+
+    def answer_probe(
+        self, key: AccountKey, now: float, extension: Extension | None = None
+    ) -> ProbeReply:
         """Return the backlog that the account's next job would meet."""
         account = self._open_account(key, now)
         delay_seconds = self._compute_account_delay(account, now)
@@ -256,6 +270,16 @@ class FairQueue(Generic[J]):
         seconds, is_full = self._measure_backlog(account, now + delay_seconds, max_seconds, now)
         if is_full and not delay_seconds:
             self._record_decision(is_refused=True)
+        self._announcements.pop(account, None)
+        seconds += self._sum_announcements(now)
+        if extension and extension.announces_part and not (is_full or delay_seconds):
+            # A part that moves here counts twice, since the other replica still counts it too.
+            other_seconds = extension.other_backlog_seconds
+            if weight := 1 if other_seconds is None else 2 * (seconds < other_seconds):
+                added_seconds = weight * account.last_job_seconds / self._worker_count
+                self._announcements[account] = _Announcement(
+                    added_seconds, now + _ANNOUNCEMENT_SECONDS
+                )
         return ProbeReply(backlog_seconds=seconds, is_full=is_full, is_shedding=self._is_shedding)
 
     def add_job(self, job: J, now: float) -> None:
@@ -271,6 +295,8 @@ class FairQueue(Generic[J]):
         )
         job.queued_at = now
         if job.patch_count:
+            account.last_job_seconds = job.estimated_seconds
+            self._announcements.pop(account, None)
             min_seconds = self._min_allowed_seconds / _ALLOWED_JOB_COUNT
             _set_open_seconds(job, max(job.estimated_seconds, min_seconds))
         self._rank_job(job, now)

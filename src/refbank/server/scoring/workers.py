@@ -18,6 +18,7 @@ from typing import cast
 
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.interpreter import create_contended_lock, wait_for_item
+from refbank.protocol.call_options import Extension
 from refbank.protocol.scores import ProbeReply
 from refbank.search import Cancellation, SearchCancelledError
 from refbank.search.cpu.runtime.threads import Slice, redirect_threads
@@ -100,9 +101,9 @@ class ScoringWorkers:
     def get_utilization(self, *, is_ordinary: bool = False) -> float:
         return self._queue.get_utilization(time.monotonic(), is_ordinary=is_ordinary)
 
-    def answer_probe(self, key: AccountKey) -> ProbeReply:
+    def answer_probe(self, key: AccountKey, extension: Extension | None = None) -> ProbeReply:
         with self._lock:
-            return self._queue.answer_probe(key, time.monotonic())
+            return self._queue.answer_probe(key, time.monotonic(), extension)
 
     def submit_job(self, job: SearchJob) -> None:
         """Raise OverloadedError if the queue is full."""

@@ -25,7 +25,7 @@ All lay where the guard or a presented head meets a restore or a recovery.
 | After a restore of an old backup and then of a newer one, the guard kept the first gap in the vector IDs as removed | Fixed |
 | A recovery wrote no removal marker, so a first removal was unguarded until its merge | Fixed |
 | A head that was presented during a restore could delete the restore's lock | Fixed |
-| After the loss of a removal that no version or backup had, a station that scores on the cluster refuses good parts | Open |
+| After the loss of a removal that no version or backup had, a station that scores on the cluster refuses good parts | [Fixed](removal-guard.md#restores) |
 
 ## Changed tests and promises
 

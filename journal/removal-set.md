@@ -59,3 +59,13 @@ contributions lost 9 lines, and the record, the resolver and the history's index
 elsewhere. The joins and the repetitions did go: four files shrank by 98 to 170 lines each, and three are
 deleted. But the old tables must still be read and written, the ledger's queries now go through one
 class of 269 lines, and the station keeps its own repetition.
+
+A second attempt, late in the release, deleted nothing either. The four had 7,592 lines in 0.5.0 and about 8,500
+then. Some 620 of the new lines belong to other features: confirmed records, and a sync's bounded work.
+
+| Candidate | Why it stays |
+| --- | --- |
+| The station's repetition at a new epoch, about 40 lines | A second restore of one backup does not know the first one's key, so it ignores signed pages. The removal would then wait for a sync, up to an hour |
+| Its repetition in a sync, about 100 | Only it reaches a resend by 0.5.0, and a withdrawal that was made in an outage |
+| Immutable uploads, about 250 | As above, and stored outboxes have replaced entries, whose handling must stay |
+| Code for nodes and clients before 0.5.0 | It is already gone. What names those releases reads their stored data |

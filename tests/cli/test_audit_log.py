@@ -1,6 +1,5 @@
 """The audit log, the reviewer role, and what confirmed records survive."""
 
-import shutil
 import subprocess
 import sys
 import time
@@ -15,8 +14,9 @@ from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
+from .test_recovery_commands import recover_without_second_disk, recover_without_sqlite_file
+
 LIMIT = {"timeout_seconds": 180}
-RECOVER = ("cluster", "recover", "--yes", "-c", "refbank-cluster/nodes/node-0/node.toml")
 
 
 def publish_rows(client, name, rows, sequence):
@@ -188,11 +188,7 @@ def test_a_recovery_without_the_metadata_store_keeps_the_records(cli, create_row
         client = cluster.create_client()
         client.create_part_type("door", 16, 1000)
         expected = add_published_and_pending_records(client, create_rows)
-        cluster.stop_node(0)
-        for path in cluster.directory.path.glob("metadata.sqlite*"):
-            path.unlink()
-        cli.read_text(*RECOVER)
-        cluster.start_node(0)
+        recover_without_sqlite_file(cli, cluster)
         wait_until(lambda: read_records(client) == expected)
         assert client.list_orphans() == []
 
@@ -207,12 +203,7 @@ def test_a_returning_node_brings_back_the_records_that_a_recovery_lost(cli, crea
         cluster.stop_node(0)
         add_records(client, create_rows, 1)
         expected = read_records(client)
-        for index in (1, 2):
-            cluster.stop_node(index)
-        shutil.rmtree(cluster.get_data_directory(1))
-        cli.read_text(*RECOVER)
-        for index in range(3):
-            cluster.start_node(index)
+        recover_without_second_disk(cli, cluster)
         wait_until(lambda: read_records(client) == expected if has_parts(client) else None)
 
 

@@ -25,6 +25,24 @@ from refbank.vectors import compute_vectors_digest
 RECOVER = ("cluster", "recover", "--yes", "-c", "refbank-cluster/nodes/node-0/node.toml")
 
 
+def recover_without_second_disk(cli, cluster):
+    """Node 0 of three is already stopped."""
+    for index in (1, 2):
+        cluster.stop_node(index)
+    shutil.rmtree(cluster.get_data_directory(1))
+    cli.read_text(*RECOVER)
+    for index in range(3):
+        cluster.start_node(index)
+
+
+def recover_without_sqlite_file(cli, cluster):
+    cluster.stop_node(0)
+    for path in cluster.directory.path.glob("metadata.sqlite*"):
+        path.unlink()
+    cli.read_text(*RECOVER)
+    cluster.start_node(0)
+
+
 def publish_rows(client, rows, sequence=1):
     client.create_part_type("door", 16, 1000)
     receipt = client.submit_contribution(
@@ -47,11 +65,7 @@ def test_an_unlisted_credential_is_revoked_after_a_recovery(cli):
         client.revoke_credential(expected[0])
         with pytest.raises(NotFoundError):
             client.revoke_credential("0" * 16)
-        cluster.stop_node(0)
-        for path in cluster.directory.path.glob("metadata.sqlite*"):
-            path.unlink()
-        cli.read_text(*RECOVER)
-        cluster.start_node(0)
+        recover_without_sqlite_file(cli, cluster)
         for credential_id in expected:
             mistyped_id = "01"[credential_id[0] == "0"] + credential_id[1:]
             with pytest.raises(NotFoundError, match="not listed"):
@@ -70,12 +84,7 @@ def test_a_returning_node_repeats_a_revocation_that_the_recovery_lost(cli):
         issued = client.create_credential("admin", "alice")
         cluster.stop_node(0)
         client.revoke_credential(issued.credential.credential_id)
-        for index in (1, 2):
-            cluster.stop_node(index)
-        shutil.rmtree(cluster.get_data_directory(1))
-        cli.read_text(*RECOVER)
-        for index in range(3):
-            cluster.start_node(index)
+        recover_without_second_disk(cli, cluster)
         assert wait_until(lambda: list_revoked_ids(client)) == [issued.credential.credential_id]
 
 

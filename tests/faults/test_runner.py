@@ -2,7 +2,9 @@
 
 from unittest.mock import Mock
 
-from refbank.testing.faults import runner, targets
+import pytest
+
+from refbank.testing.faults import channel_faults, runner, targets
 from refbank.testing.faults.testbed import RunOptions
 from refbank.testing.history import HistoryWriter, check_history, read_history
 
@@ -22,3 +24,14 @@ def test_membership_changes_between_the_drawn_faults():
     assert set(names[9::10]) == {"add_and_remove_voter", "replace_dead_node"}
     del names[9::10]
     assert len(set(names)) == len(names)
+
+
+def test_an_aborted_fault_restores_the_policy():
+    testbed = Mock()
+    with (
+        pytest.raises(targets.FailpointNotReachedError),
+        channel_faults._use_manual_policy(testbed),
+    ):
+        raise targets.FailpointNotReachedError("promotion-after-layout")
+    policies = dict(call.args for call in testbed.client.set_promotion_policy.call_args_list)
+    assert set(policies.values()) == {"auto"}

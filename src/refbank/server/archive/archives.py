@@ -89,11 +89,6 @@ class Archives:
             await asyncio.shield(self._openings.start_task(key, create_archive))
         return archive
 
-    def get_opened(self, name: str) -> Archive | None:
-        part_type = self._catalog.part_types.get(name)
-        archive = self._archives.get(part_type.part_type_id) if part_type else None
-        return archive if archive is not None and archive.name == name else None
-
     def list_opened(self) -> list[Archive]:
         tombstones = self._coordinator.catalog.tombstones
         return [archive for key, archive in self._archives.items() if key not in tombstones]

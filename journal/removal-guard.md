@@ -70,6 +70,23 @@ Neither release published those retractions within 25 s. The second row needs th
 An upload that meets the reserve raises no `OSError`, because a node that counts as unwritable starts
 no merge.
 
+The cause of the missing version was found later, on disks of 400 MB. A burst of uploads into a bank that
+still grows took the space down to the reserve, and their merge, which writes those rows again, then never
+fitted. Each version lists all acknowledged uploads, so the retraction waited too, and the status showed no
+problem of a disk. A larger reserve would only move that limit. Admission now counts the space of all
+pending merges, and the status lists `disk_full`. Both scoring paths refused the defect within 0.3 s of the
+acknowledgement in every run, on two cores for three nodes.
+
+| Capacity; the disks were filled by | Retraction published, before | After |
+| --- | --- | --- |
+| 5,000; uploads | 0.8 s | 2.4 s, with the first version below |
+| 5,000; then another program | 14.6 s | 0.2 s, likewise |
+| 200,000; uploads | Not within 180 s | 0.3 to 1.4 s in 7 runs |
+| 200,000; then another program | Not within 120 s | 0.2 to 12.7 s in 7 runs |
+
+A first version of that check failed in one of two runs: it forgot a merge at its commit, seconds before the
+nodes' reports showed what it had written. After another program, the merge has only the 16 MB of the preallocated file, so a larger one waits for space.
+
 ## Measurements
 
 Median verdict times in ms, with 100,000 `overlapping` rows and the releases in turn, on three shared

@@ -13,6 +13,7 @@ from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.server.admission import backlog_limits, merge_costs
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
+from refbank.server.admission.merge_space import MergeSpace
 from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster.catalog import FEATURE_LEVEL, FEATURE_LEVEL_0_6
 from refbank.server.ledger.tail import Tail
@@ -24,6 +25,11 @@ EMPTY_BANK, FULL_BANK = MergeContext(PART_TYPE, 0, 8), MergeContext(PART_TYPE, 2
 # Sampled seconds of one pair of rows.
 CLUSTERED, DIFFUSE, UNPRUNABLE = 0.1e-9, 0.25e-9, 1e-9
 ROW_COUNT, MAX_ROW_COUNT = 16_384, 2**18
+
+
+@pytest.fixture(autouse=True)
+def ignore_disk_space(monkeypatch):
+    monkeypatch.setattr(MergeSpace, "check_upload", lambda *_: None)
 
 
 def admit_uploads(context, uploads, admitted=()):

@@ -105,6 +105,12 @@ def list_unreachable_orphans(
         yield Problem("orphans_unreachable", member.node_id, message)
 
 
+def list_space_problems(state: NodeState | None) -> Iterator[Problem]:
+    if state is not None and state.can_write and state.upload_space_bytes == 0:
+        message = "its data disk has only the reserve for removals left, so it stores no upload"
+        yield Problem("disk_full", state.node_id, f"{message}; enlarge it")
+
+
 def create_old_release_problem(node_id: str) -> Problem:
     message = "it runs a release before 0.5.0, so it counts as down; upgrade it"
     return Problem("node_down", node_id, message)

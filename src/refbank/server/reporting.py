@@ -35,6 +35,7 @@ from refbank.server.problems import (
     create_old_release_problem,
     list_late_publications,
     list_problems,
+    list_space_problems,
     list_unreachable_orphans,
 )
 from refbank.server.scoring.service import ScoringService
@@ -120,7 +121,8 @@ class Reporter:
         self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
         self._rate_filter = _DemandFilter(keys.RATES, 1.1, _MIN_RATE_CHANGE)
         self._problem_sources: list[Callable[[], Iterable[Problem]]] = [
-            lambda: SCORE_REFUSALS.list_problems(self._peers.member.node_id, time.monotonic())
+            lambda: SCORE_REFUSALS.list_problems(self._peers.member.node_id, time.monotonic()),
+            lambda: list_space_problems(self._peers.get_state(self._peers.member)),
         ]
 
     def add_problem_source(self, list_own_problems: Callable[[], Iterable[Problem]]) -> None:

@@ -27,6 +27,7 @@ from refbank.server.admission.backlog_limits import (
 )
 from refbank.server.admission.evictions import ScoreBank, select_sample_indices
 from refbank.server.admission.merge_costs import MergeCosts, has_near_zero_rows
+from refbank.server.admission.merge_space import MergeSpace
 from refbank.server.admission.pending_work import PendingPoller, PendingWork
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
@@ -65,7 +66,7 @@ class Backlog:
         self._thread_count = merge_thread_count
         self._costs: dict[str, MergeCosts] = {}
         self._catalog.add_removal_listener(lambda name: self._costs.pop(name, None))
-        self._samplings = SingleFlight()
+        self._samplings, self._space = SingleFlight(), MergeSpace(coordinator)
         self._backlogs: dict[str, tuple[float, float]] = {}  # see _estimate_backlogs
         self._estimated_at = -math.inf
         self.workers = WorkerPool()  # not that of the merges, which would delay admission
@@ -230,6 +231,7 @@ class Backlog:
 
     def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
         """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
+        self._space.check_upload(self.pending, archive.part_type, row_count)
         if self._get_costs(archive.part_type).has_allowance(row_count, time.monotonic()):
             return
         verdict = self._decide_admission(archive, PendingUpload(station_id, row_count))
@@ -246,6 +248,7 @@ class Backlog:
         is_screened: bool = True,
     ) -> None:
         """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
+        self._space.check_upload(self.pending, archive.part_type, len(vectors))
         is_screened = is_screened and not has_near_zero_rows(vectors)  # Screening passes those.
         name, upload = archive.name, PendingUpload(station_id, len(vectors), math.nan, is_screened)
         costs, now = self._get_costs(archive.part_type), time.monotonic()

@@ -27,6 +27,7 @@ from refbank.server.problems import list_problems
 # data. Every other such path refuses a credential that is limited to part types.
 # Nodes report them, and they concern no single part type.
 _NODE_PROBLEM_KINDS = (
+    "disk_full",
     "etcd_failing",
     "foreign_node",
     "metadata_outdated",

@@ -10,7 +10,7 @@ from refbank.quorum import compute_majority
 from refbank.server.cluster.coordinator import Coordinator
 
 
-def _measure_free_bytes(coordinator: Coordinator, group: str) -> int | None:
+def measure_free_bytes(coordinator: Coordinator, group: str) -> int | None:
     """Return the space for uploads on a majority of `group`, or None if that is unknown."""
     members = coordinator.catalog.list_group(group)
     states = filter(None, map(coordinator.peers.get_state, members))
@@ -32,6 +32,6 @@ def select_group(coordinator: Coordinator, named_group: str | None, bank_bytes: 
     used_bytes = Counter(dict.fromkeys(groups, bank_bytes))
     for part_type in coordinator.catalog.part_types.values():
         used_bytes[part_type.group] += 4 * part_type.capacity * part_type.dimension
-    sizes = {group: _measure_free_bytes(coordinator, group) for group in groups}
+    sizes = {group: measure_free_bytes(coordinator, group) for group in groups}
     free_bytes = {group: size for group, size in sizes.items() if size is not None}
     return choose_group(members, used_bytes, free_bytes)

@@ -41,7 +41,10 @@ from refbank.errors import InvalidInputError, RefbankError
 from refbank.search import ExactIndex
 from refbank.vectors import Distances, VectorIds, Vectors
 
-_GROWTH_FACTOR = 3  # candidates of one round for each row that the bank has
+_GROWTH_FACTOR = 1.5  # candidates of one round for each row that the bank has
+# The share of a sample that is selected bounds that of all vectors at the same distance. It rises
+# as the distance falls, and a distance below the final one costs swaps.
+_SAMPLED_RATIO_SHARE = 0.8
 _CANDIDATES_PER_EVICTION, _MAX_CANDIDATE_SHARE = 2, 0.9
 _MIN_CANDIDATE_LIMIT = 1 << 18  # The limit of a round is otherwise the capacity.
 _EVICTION_STEP_DIVISOR = 8
@@ -211,6 +214,8 @@ class _Repair:
             ids = np.where(ids >= 0, ids, resident.covering_ids[positions])
             self._insert_prefix(Assignments(proposal.vector_ids, ids, proposal.selection_distances))
             return
+        if len(positions) == len(resident.vector_ids) and not self._bank.members.count:
+            return  # The ordinary rounds do the same, without looking up each vector again.
         ids = np.sort(proposal.vector_ids)
         while self._insert_uncovered(self._find_resident(ids), self._compute_threshold()):
             if self._free_count == 0:
@@ -274,7 +279,9 @@ class _Repair:
         if (inserted_count := self._insert_separated(candidates, free_count)) and not was_empty:
             # More candidates make up for most of those that are not selected, such as copies.
             ratio = len(candidates.assignments.vector_ids) / inserted_count
-            factor = max(1.0 if share < 1 else math.sqrt(ratio), ratio / 2)
+            factor = max(math.sqrt(ratio), ratio / 2)
+            if share < 1:
+                factor = max(_SAMPLED_RATIO_SHARE * ratio, 1.0)
             self._candidate_factor = min(factor, 2 * self._candidate_factor)
         return inserted_count
 

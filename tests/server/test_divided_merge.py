@@ -79,6 +79,20 @@ async def test_the_merger_repeats_a_subtask_whose_result_is_damaged(reply, is_us
     assert await merge.answer_worker(None) == ({1: b"result"} if is_used else 1)
 
 
+async def test_the_other_nodes_fetch_a_new_base_from_its_builder():
+    result = SubtaskResult.create(b"second", b"result", ["0" * 64])
+    merge, call_peer = create_merge(FEATURE_LEVEL_0_6, msgspec.msgpack.encode(result))
+    third = Member(node_id="third", url="http://third")
+    merge._archive.list_group = lambda: [OWN, OTHER, third]
+    await merge.answer_worker([Subtask([], b"first"), Subtask([], b"second")])
+    while call_peer.await_count < 2:
+        await asyncio.sleep(0)
+    receiver, _, path = call_peer.await_args.args
+    request = call_peer.await_args.kwargs["message"]
+    assert (receiver, path.rpartition("/")[2]) == (third, "blobs")
+    assert (request.digests, request.source_id) == (result.blobs, "other")
+
+
 @pytest.mark.parametrize("is_urgent", [False, True])
 async def test_work_for_another_node_is_optional_unless_it_is_urgent(is_urgent):
     workers, archive = WorkerPool(), AsyncMock()

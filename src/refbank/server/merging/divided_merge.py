@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import logging
 from typing import Any
@@ -11,12 +12,13 @@ import msgspec
 from refbank.banks.disk_space import estimate_base_bytes
 from refbank.banks.subtasks import DraftProgress, Subtask, SubtaskResult
 from refbank.banks.tasks import TaskTree
-from refbank.errors import UnavailableError
+from refbank.errors import RefbankError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member
-from refbank.server.archive.archive import Archive
+from refbank.server.archive.archive import Archive, StoreRequest
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.concurrency import start_background_task
 from refbank.server.merging.progress import MergeTracker
 from refbank.server.merging.task_group import Batch, TaskGroup
 from refbank.server.merging.tree_tasks import SubtaskRequest, TaskRequest, TreeRunner
@@ -138,8 +140,23 @@ class DividedMerge:
             raise UnavailableError(f"the subtask's result is malformed: {error}") from error
         if not result.answers(request.subtask):
             raise UnavailableError("the subtask's result does not match its checksum")
+        for receiver in self._list_helpers() if result.blobs else ():
+            if receiver != member:
+                copying = self._copy_bases(result.blobs, member, receiver)
+                start_background_task(copying, "copying new bases")
         await self._fetch_outputs(member, result.blobs)
         return result.body
+
+    async def _copy_bases(self, digests: list[str], source: Member, receiver: Member) -> None:
+        """The draft's replication would otherwise send every base over the merger's link."""
+        request = StoreRequest(
+            digests=digests,
+            source_id=source.node_id,
+            head_version=self._head_version,
+            part_type_id=self._archive.part_type_id,
+        )
+        with contextlib.suppress(RefbankError):
+            await self._call_helper(receiver, "blobs", message=request)
 
     async def answer_worker(self, request: GroupRequest) -> GroupAnswer:
         """Serve the `WorkerGroup` of the worker that builds the draft."""

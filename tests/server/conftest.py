@@ -92,7 +92,10 @@ class GroupNode:
             Screens(AsyncMock(side_effect=UnavailableError("no replica"))),
             ReceiptSigner(lambda: SigningKey("secret")),
         )
-        self.after_merge, self.workers = AsyncMock(), SimpleNamespace()
+        self.after_merge, self.workers = (
+            AsyncMock(),
+            SimpleNamespace(has_memory=lambda *_, **__: True),
+        )
 
     def get_state(self, member):
         return None

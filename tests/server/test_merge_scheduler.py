@@ -13,6 +13,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
 from refbank.server.merging import scheduler
 from refbank.server.merging.publication import Publication
+from refbank.server.workers.pool import WorkerPool
 
 
 async def create_scheduler(node):
@@ -20,7 +21,7 @@ async def create_scheduler(node):
     work = PendingWork(0, tail=tail, first_seen_at=0.0, changed_at=0.0)
     node.list_writable = node.list_preferred = node.list_admitted
     merges = scheduler.MergeScheduler(
-        Mock(coordinator=node.coordinator, workers=SimpleNamespace(is_full=False, supervisors={})),
+        Mock(coordinator=node.coordinator, workers=WorkerPool()),
         SimpleNamespace(open_archive=AsyncMock(return_value=node.archive)),
         SimpleNamespace(pending={"p": work}),
         SimpleNamespace(watch_merge_step=lambda step: step),

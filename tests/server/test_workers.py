@@ -114,6 +114,35 @@ async def test_a_part_type_waits_only_once_all_workers_are_busy(monkeypatch):
     await cancel_tasks(calls)
 
 
+async def test_large_merges_run_together_only_if_they_fit_the_memory(monkeypatch):
+    monkeypatch.setattr("refbank.server.workers.pool.read_total_memory_bytes", lambda: 8 * 10**9)
+    sizes = {"first": 4e9, "fitting": 2e9, "large": 3e9, "huge": 9e9, "small": 1e8}
+    pool = WorkerPool(sizes.get)
+
+    def list_startable(**options):
+        return [name for name in sizes if pool.has_memory(name, **options)]
+
+    assert list_startable() == list(sizes)
+    pool.supervisors["first"] = SimpleNamespace(is_urgent=False)
+    assert list_startable() == ["first", "fitting", "small"]
+    assert not pool.has_spare_worker("large", is_urgent=True)
+    assert list_startable(is_reserved=True) == ["first", "small"]
+    with pytest.raises(UnavailableError, match="out of memory"):
+        await pool.run_function("fitting", "builtins:exec", "raise MemoryError")
+    assert list_startable() == ["first", "small"]
+
+
+async def test_an_idle_worker_gives_up_its_bank_for_a_large_merge(monkeypatch):
+    monkeypatch.setattr("refbank.server.workers.pool.read_total_memory_bytes", lambda: 8 * 10**9)
+    pool = WorkerPool({"first": 3e9, "second": 2e9, "large": 5e9}.get)
+    await asyncio.gather(*(pool.run_function(name, "os:getpid") for name in ("first", "second")))
+    await pool.run_function("second", "os:getpid")
+    assert len(pool._idle) == 2
+    await pool.run_function("large", "os:getpid")
+    assert [worker.part_type for worker in pool._idle] == ["large"]
+    await pool.stop_idle_workers(0)
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")
 @pytest.mark.timeout(120)
 def test_an_urgent_call_starts_again_with_the_niceness_of_its_node():

@@ -28,6 +28,8 @@ _ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 15e-6, 0.25e-6, 4
 _CELLS_PER_EVICTION = 1.5
 _READ_SECONDS_PER_VALUE = 0.02e-6
 _UNDIVIDED_SHARE = 1 / 3  # of a large merge's duration on one node, which more nodes do not shorten
+# Of each row in a worker's memory. A worker keeps only the codes of a larger bank.
+_BANK_COPY_COUNT, _ENTERING_COPY_COUNT, _MAX_WORKER_BYTES = 1.5, 3.0, 8 * 10**9
 PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_entering_share`
 # Whatever its new rows, a version takes transactions, replication and the loading of its bank.
 _MIN_VERSION_SECONDS, _MAX_VERSION_SECONDS, _VERSION_SECONDS_PER_ROW = 0.4, 1.0, 1e-5
@@ -51,6 +53,13 @@ def estimate_version_seconds(bank_row_count: int) -> float:
 def estimate_mixed_version_seconds(part_type_count: int) -> float:
     """Likewise beside a node of release 0.5.0, where each version rewrites the whole catalog."""
     return _MAX_VERSION_SECONDS + _MIXED_VERSION_SECONDS_PER_PART_TYPE * part_type_count
+
+
+def estimate_merge_bytes(part_type: PartType, bank_row_count: int, new_row_count: int) -> int:
+    """Return the peak memory of a merge's worker."""
+    entering_count = min(new_row_count, part_type.capacity)
+    copy_count = _BANK_COPY_COUNT * bank_row_count + _ENTERING_COPY_COUNT * entering_count
+    return min(int(4 * part_type.dimension * copy_count), _MAX_WORKER_BYTES)
 
 
 def estimate_speedup(node_count: int) -> float:

@@ -209,7 +209,6 @@ class Node:
             self.reporter.add_problem_source(self.rejoin.list_sqlite_problems)
             self.reporter.add_problem_source(self.coordinator.list_problems)
 
-        self._workers = WorkerPool()
         self.backlog = Backlog(
             self.coordinator,
             merge_thread_count,
@@ -217,6 +216,7 @@ class Node:
             is_single_host=config.metadata != "etcd",
             score_bank=self.scoring.score_bank,
         )
+        self._workers = WorkerPool(self.backlog.estimate_worker_bytes)
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory
         )

@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
 from refbank.banks.costs import (
+    estimate_merge_bytes,
     estimate_mixed_version_seconds,
     estimate_speedup,
     estimate_version_seconds,
@@ -179,6 +180,14 @@ class Backlog:
         uploads = PendingUploads(self._get_costs(part_type).list_tail_uploads(tail))
         seconds: list[float] = uploads.estimate_seconds(self._create_context(part_type)).tolist()
         return seconds
+
+    def estimate_worker_bytes(self, name: str) -> int:
+        """Return the peak memory of a worker that merges the part type's backlog."""
+        if (part_type := self._catalog.part_types.get(name)) is None:
+            return 0
+        head, work = self._catalog.heads.get(name), self.pending.get(name)
+        row_counts = head.row_count if head else 0, work.tail.row_count if work else 0
+        return estimate_merge_bytes(part_type, *row_counts)
 
     def _decide_admission(self, archive: Archive, upload: PendingUpload) -> AdmissionDecision:
         if archive.name not in self.pending:

@@ -39,11 +39,13 @@ class BacklogView:
         return max(station_seconds.values(), default=0.0)
 
     def is_blocking_other_part_type(self, now: float) -> bool:
-        """Return whether another part type needs one of this node's workers, which are all busy."""
+        """Return whether another part type needs a worker of this node, or its memory."""
         workers = self._builder.services.workers
-        others = [work for name, work in self._backlog.pending.items() if name != self._name]
-        if not (others and workers.is_full):
-            return False
-        return workers.has_waiting_part_type or any(
-            now - work.lease_changed_at > LEASE_SECONDS for work in others
+        others = {name: work for name, work in self._backlog.pending.items() if name != self._name}
+        if others and workers.is_full and workers.has_waiting_part_type:
+            return True
+        return any(
+            now - work.lease_changed_at > LEASE_SECONDS
+            and (workers.is_full or not workers.has_memory(name))
+            for name, work in others.items()
         )

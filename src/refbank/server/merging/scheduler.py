@@ -65,6 +65,7 @@ class MergeScheduler:
         self._lease_tokens: dict[str, bytes] = {}  # the last one of each part type
         self._idle_cores, self._is_flooded = IdleCores(), False
         self._queue: deque[tuple[str, PendingWork]] = deque()  # not considered since the last poll
+        self._lacks_memory = False  # for a merge that was ahead in that queue
         self._loads: dict[str | None, float] = {}  # as of the last poll
         self._small_starts: dict[str, float] = {}  # the times of the running ones, by part type
         self._large_started_at, self._append_count = -math.inf, 0
@@ -184,6 +185,9 @@ class MergeScheduler:
                 and work.head_version == (head.version if head else 0)
                 and self._should_start(name, work, self._loads)
             ):
+                if not self._services.workers.has_memory(name, is_reserved=self._lacks_memory):
+                    self._lacks_memory = True
+                    continue
                 if is_small:
                     self._small_starts[name] = now
                 else:
@@ -212,7 +216,7 @@ class MergeScheduler:
         def compute_turn(item: tuple[str, PendingWork]) -> float:
             return item[1].first_seen_at + _RANK_SECONDS * rank_members(members, item[0]).index(own)
 
-        self._queue = deque(sorted(pending.items(), key=compute_turn))
+        self._queue, self._lacks_memory = deque(sorted(pending.items(), key=compute_turn)), False
         self._loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
         now, part_types = time.monotonic(), self._catalog.part_types
         self._is_flooded = detect_flood(
@@ -240,13 +244,15 @@ class MergeScheduler:
 
     async def _run_merge(self, name: str, work: PendingWork) -> None:
         replaced, is_late = work.lease, math.isfinite(work.late_since)
+        workers = self._services.workers
         try:
             archive = await self._archives.open_archive(name)
             await self._fetch_inputs(archive, work)
         except Exception:  # Without a backoff, it would take the one start of every poll.
             _record_failure(work)
             raise
-        if self._backlog.pending.get(name) is not work:  # Another node has published it.
+        # Another node may have published it meanwhile, or another merge have started here.
+        if self._backlog.pending.get(name) is not work or not workers.has_memory(name):
             return
         lease = Lease(archive.coordinator, name)
         self._lease_tokens[name] = lease.token
@@ -257,7 +263,7 @@ class MergeScheduler:
         if is_late:
             publication.tracker.log_step("started a merge beside a late one")
         self._publications[name] = publication
-        self._services.workers.supervisors[name] = publication.tracker
+        workers.supervisors[name] = publication.tracker
         merge = asyncio.create_task(publication.publish_version(self._get_steady_round(name, work)))
         renewal = asyncio.create_task(lease.renew_until_outdated())
         try:
@@ -273,7 +279,7 @@ class MergeScheduler:
             _record_failure(work)
             raise
         finally:
-            del self._publications[name], self._services.workers.supervisors[name]
+            del self._publications[name], workers.supervisors[name]
             if publication.locked_round is not None:
                 self._locked_rounds[name] = publication.locked_round
             merge.cancel()

@@ -33,6 +33,8 @@ _MAX_BLOCKED_SECONDS = 180  # without CPU time, as on a hung disk
 _MAX_OPTIONAL_STARVED_SECONDS = 5  # It holds a slot, which this node's own merges may need.
 _LONG_CALL_SECONDS = 2.0
 _MEMORY_BYTES_PER_WORKER = 6 * 2**30
+_MAX_MEMORY_SHARE = 0.75  # of the machine's, for all workers that run at once
+_MIN_COUNTED_BYTES = 2**29  # A smaller merge never waits for memory.
 _PROBLEM_SECONDS = 900.0  # for which the status lists a worker that ran out of memory
 
 
@@ -57,6 +59,7 @@ class _Worker:
     process: asyncio.subprocess.Process
     is_urgent: bool
     part_type: str = ""  # whose bank it has cached
+    estimated_bytes: int = 0  # of its last call, much of which it keeps
     idle_since: float = 0.0
     was_killed_by_pool: bool = False
     partial_paths: Sequence[Path] = ()  # a second ago; the system's kill leaves no way to list them
@@ -136,12 +139,16 @@ class _Worker:
 class WorkerPool:
     """One part type uses one worker at a time, so that its backlog cannot starve the others."""
 
-    def __init__(self) -> None:
-        worker_count = read_total_memory_bytes() // _MEMORY_BYTES_PER_WORKER
+    def __init__(self, estimate_bytes: Callable[[str], int] = lambda _: 0) -> None:
+        """`estimate_bytes` returns the memory of a worker for the next merge of a part type."""
+        total_bytes, self._estimate_bytes = read_total_memory_bytes(), estimate_bytes
+        self._max_bytes = _MAX_MEMORY_SHARE * total_bytes
+        worker_count = total_bytes // _MEMORY_BYTES_PER_WORKER
         self._slot_count = min(max(worker_count, 2), 4)
         self._slots = asyncio.Semaphore(self._slot_count)
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []
+        self._running_names: set[str] = set()  # of the part types that have a worker
         self._started_at: dict[
             int, float
         ] = {}  # of the running calls that are not optional, by process
@@ -154,12 +161,27 @@ class WorkerPool:
     def is_full(self) -> bool:
         return self._slots.locked()
 
+    def _estimate_other_bytes(self, part_type: str) -> int:
+        names = {*self._running_names, *self.supervisors} - {part_type}
+        return sum(size for size in map(self._estimate_bytes, names) if size >= _MIN_COUNTED_BYTES)
+
+    def has_memory(self, part_type: str, *, is_reserved: bool = False) -> bool:
+        """Return whether its merge fits beside the running ones.
+
+        No large one does if the memory `is_reserved` for another, or has recently run out.
+        """
+        if (own_bytes := self._estimate_bytes(part_type)) < _MIN_COUNTED_BYTES:
+            return True
+        other_bytes = self._estimate_other_bytes(part_type)
+        max_bytes = 0 if is_reserved or any(self.list_problems("")) else self._max_bytes
+        return not other_bytes or own_bytes + other_bytes <= max_bytes
+
     def has_spare_worker(self, part_type: str, is_urgent: bool) -> bool:
         """Return whether to accept a call for another node's merge. Only an urgent one may slow
         this node's own merges."""
         long_since = time.monotonic() - _LONG_CALL_SECONDS
         has_long_call = any(started_at < long_since for started_at in self._started_at.values())
-        is_busy = self.is_full or part_type in self.supervisors
+        is_busy = self.is_full or part_type in self.supervisors or not self.has_memory(part_type)
         return not (is_busy or (has_long_call and not is_urgent))
 
     @property
@@ -177,11 +199,22 @@ class WorkerPool:
                     f"{read_total_memory_bytes() / 1e9:.1f} GB; raise it (docs/sizing.md).",
                 )
 
+    def _stop_large_idle_workers(self, free_bytes: float) -> None:
+        for worker in list(self._idle):
+            if worker.estimated_bytes >= _MIN_COUNTED_BYTES and not (
+                worker.part_type in self.supervisors
+                or (free_bytes := free_bytes - worker.estimated_bytes) >= 0
+            ):
+                self._idle.remove(worker)
+                worker.kill()
+
     async def _take_worker(self, part_type: str, is_urgent: bool) -> _Worker:
         self._idle = [worker for worker in self._idle if worker.process.returncode is None]
         if self._idle:
             worker = max(self._idle, key=lambda worker: worker.part_type == part_type)
             self._idle.remove(worker)
+            used_bytes = self._estimate_bytes(part_type) + self._estimate_other_bytes(part_type)
+            self._stop_large_idle_workers(self._max_bytes - used_bytes)
             if worker.is_urgent == is_urgent:
                 return worker
             worker.kill()
@@ -247,6 +280,8 @@ class WorkerPool:
             while True:
                 is_urgent |= bool(supervisor and supervisor.is_urgent)
                 worker = await self._take_worker(part_type, is_urgent)
+                worker.estimated_bytes = self._estimate_bytes(part_type)
+                self._running_names.add(part_type)
                 try:
                     result = await self._call_worker(worker, call)
                     break
@@ -256,6 +291,8 @@ class WorkerPool:
                 except UnavailableError:
                     if not worker.needs_restart(supervisor):
                         raise
+                finally:
+                    self._running_names.remove(part_type)
             self._out_of_memory_at.pop((part_type, function_name), None)
             worker.part_type, worker.idle_since = part_type, time.monotonic()
             self._idle.append(worker)

@@ -52,6 +52,7 @@ from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawa
 from refbank.protocol.manifests import (
     MANIFEST_FORMAT_VERSION,
     Manifest,
+    ShardLayout,
     decode_manifest,
     encode_manifest,
 )
@@ -260,14 +261,19 @@ def build_draft(
     )
     receive_shard = None if is_large else cache_shard
     bases = BaseWriter(blobs, part_type.dimension, reader.read_vectors, thread_count, receive_shard)
-    write_bases = functools.partial(write_divided_bases, group, bases, reader)
+
+    def write_bases(shard_ids: Sequence[VectorIds], sample_ids: VectorIds) -> list[ShardLayout]:
+        indexes.clear()  # so that the old and the new bases are not in memory together
+        retain_shards([])
+        return write_divided_bases(group, bases, reader, shard_ids, sample_ids)
+
     writer = LayoutWriter(
         blobs, part_type, reader.read_vectors, thread_count, write_bases, may_compact=may_compact
     )
     if base is None or recompute:
         layout = writer.create_layout(row_ids)
     elif compaction and _can_adopt(compaction, store, base):
-        indexes.clear()  # so that the old and the new bases are not in memory together
+        indexes.clear()
         layout = writer.adopt_compaction(base, compaction, load_shards, row_ids)
     else:
         layout = writer.update_layout(base, [i.get_row_ids() for i in indexes], row_ids, *changes)

@@ -97,28 +97,29 @@ class BankIndexes:
                     segment.row_set = RowSet(rows, removed_ids)
                 segment.member_ids = np.delete(segment.member_ids, positions)
 
-    def _list_row_sets(self, segments: Sequence[_Segment], query_count: int) -> tuple[RowSet, ...]:
+    def _combine_added_segments(self, query_epochs: NDArray[np.int32]) -> None:
         """Each index costs a query about as much as a row costs a build, on each node that takes
-        part. So many queries get one index of all added rows."""
-        added_ids = [segment.member_ids for segment in segments if segment.epoch]
-        max_count = query_count * (len(added_ids) - 1) / MIN_SAVED_SEARCHES_PER_ROW
-        if sum(map(len, added_ids)) >= min(max_count, self.max_row_count):
-            return tuple(segment.get_row_set(query_count) for segment in segments)
-        rows = IndexedRows(np.sort(np.concatenate(added_ids)), query_count)
-        initial = (segment.get_row_set(query_count) for segment in segments if not segment.epoch)
-        return *initial, RowSet(rows, rows.vector_ids[:0])
+        part. So many queries get one index of all added rows, which also frees the supersets."""
+        added = [segment for segment in self._segments if segment.epoch and len(segment.member_ids)]
+        row_count = sum(len(segment.member_ids) for segment in added)
+        saved_count = sum(np.count_nonzero(query_epochs < segment.epoch) for segment in added[:-1])
+        if row_count < min(saved_count / MIN_SAVED_SEARCHES_PER_ROW, self.max_row_count):
+            ids = np.sort(np.concatenate([segment.member_ids for segment in added]))
+            initial = [segment for segment in self._segments if not segment.epoch]
+            self._segments = [*initial, _Segment(ids, added[-1].epoch)]
 
     def improve_assignments(
         self, assignments: Assignments, epochs: NDArray[np.int32], *, excludes_self: bool = False
     ) -> None:
         """Assign each of the ascending vectors to any nearer row after its epoch, in place."""
         ids, covering_ids, bounds = assignments
+        self._combine_added_segments(epochs)
         segments = [segment for segment in self._segments if len(segment.member_ids)]
         firsts = np.searchsorted([segment.epoch for segment in segments], epochs, side="right")
         groups, searches = [], []
         for first in np.flatnonzero(np.bincount(firsts)[: len(segments)]).tolist():
             groups.append(group := np.flatnonzero(firsts == first))
-            row_sets = self._list_row_sets(segments[first:], len(group))
+            row_sets = tuple(segment.get_row_set(len(group)) for segment in segments[first:])
             searches.append(Search(row_sets, ids[group], bounds[group], excludes_self))
         for group, found in zip(
             groups, self.searcher.run_searches(searches, self._source), strict=True

@@ -120,5 +120,7 @@ async def retry_with_backoff(
 def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """Omit uvloop's error for a TLS read that was scheduled before its peer disconnected."""
     is_tls_error = context["message"] == "Fatal error on SSL protocol"
-    if not (is_tls_error and str(context.get("exception")).endswith("the handler is closed")):
+    is_closed = is_tls_error and str(context.get("exception")).endswith("the handler is closed")
+    # Python 3.14 reports a shared task's error again for each caller that has stopped waiting.
+    if not (is_closed or context["message"].endswith("exception in shielded future")):
         loop.default_exception_handler(context)

@@ -114,6 +114,28 @@ async def test_a_part_type_waits_only_once_all_workers_are_busy(monkeypatch):
     await cancel_tasks(calls)
 
 
+@pytest.mark.parametrize(("own_workers_core_count", "is_starved"), [(0.1, True), (3.0, False)])
+def test_a_merge_is_not_starved_by_other_workers_of_its_node(own_workers_core_count, is_starved):
+    sample = CpuSample(1.0, 4, 1.0, 3.0).exclude_cores(own_workers_core_count)
+    assert sample.is_starved == is_starved
+
+
+def test_a_worker_that_dies_while_it_asks_its_node_has_exited():
+    async def run_call():
+        async def stop_worker(_):
+            process.terminate()
+            while not process.stdin.is_closing():
+                await asyncio.sleep(0.01)
+
+        pool = WorkerPool()
+        await pool.run_function("p", "os:getpid")
+        process, function_name = pool._idle[0].process, "refbank.server.workers.channel:ask_node"
+        await pool.run_function("p", function_name, None, answer_request=stop_worker)
+
+    with pytest.raises(UnavailableError, match="exited"):
+        uvloop.run(run_call())
+
+
 async def test_large_merges_run_together_only_if_they_fit_the_memory(monkeypatch):
     monkeypatch.setattr("refbank.server.workers.pool.read_total_memory_bytes", lambda: 8 * 10**9)
     sizes = {"first": 4e9, "fitting": 2e9, "large": 3e9, "huge": 9e9, "small": 1e8}

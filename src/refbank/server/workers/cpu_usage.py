@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import os
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import psutil
@@ -14,6 +14,7 @@ from refbank.lateness import MAX_SLOWDOWN
 from refbank.system.cores import count_available_cores
 
 _IDLE_SAMPLE_SECONDS = 2.0
+_MIN_CORE_COUNT = 0.1
 
 
 @dataclass(frozen=True)
@@ -21,9 +22,18 @@ class CpuSample:
     """One interval of a process. The last two times are sums over its threads."""
 
     elapsed_seconds: float
-    core_count: int
+    core_count: float
     cpu_seconds: float
     queued_seconds: float  # runnable, but waiting for a core
+
+    @property
+    def used_core_count(self) -> float:
+        return self.cpu_seconds / self.elapsed_seconds
+
+    def exclude_cores(self, core_count: float) -> CpuSample:
+        """Return the sample as on a machine without `core_count` cores, which others have used."""
+        remaining_count = max(self.core_count - core_count, self.used_core_count, _MIN_CORE_COUNT)
+        return replace(self, core_count=min(remaining_count, self.core_count))
 
     @property
     def work_seconds(self) -> float:

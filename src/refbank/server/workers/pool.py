@@ -54,6 +54,11 @@ class _Call:
     is_optional: bool
 
 
+def _send_to_worker(stdin: asyncio.StreamWriter, message: bytes) -> None:
+    if not stdin.is_closing():  # The next read reports the worker's exit.
+        stdin.write(message)
+
+
 @dataclass
 class _Worker:
     process: asyncio.subprocess.Process
@@ -87,7 +92,7 @@ class _Worker:
     async def call_function(self, call: _Call) -> Any:
         stdin, stdout = self.process.stdin, self.process.stdout
         assert stdin is not None and stdout is not None
-        stdin.write(call.request)
+        _send_to_worker(stdin, call.request)
         try:
             while True:
                 size = int.from_bytes(await stdout.readexactly(LENGTH_BYTES), "little")
@@ -95,7 +100,7 @@ class _Worker:
                 if not isinstance(message, Request):
                     return message
                 assert call.answer_request is not None
-                stdin.write(encode_message(await call.answer_request(message.content)))
+                _send_to_worker(stdin, encode_message(await call.answer_request(message.content)))
         except asyncio.IncompleteReadError as error:
             if await self.process.wait() == -signal.SIGKILL and not self.was_killed_by_pool:
                 raise MemoryError("the system killed it") from error
@@ -134,6 +139,16 @@ class _Worker:
     def needs_restart(self, supervisor: CallSupervisor | None) -> bool:
         """Only root can lower a niceness again."""
         return supervisor is not None and supervisor.is_urgent and not self.is_urgent
+
+
+# Of each running call of this process's pools, by whether it is urgent and by process ID.
+_used_core_counts: dict[tuple[bool, int], float] = {}
+
+
+def _count_used_cores(worker: _Worker) -> float:
+    """Return the cores of the calls with `worker`'s priority. Sharing with them is no lateness:
+    admission counts on it, and a restart elsewhere or at a higher priority only repeats work."""
+    return sum(count for key, count in _used_core_counts.items() if key[0] == worker.is_urgent)
 
 
 class WorkerPool:
@@ -232,10 +247,13 @@ class WorkerPool:
     async def _call_worker(self, worker: _Worker, call: _Call) -> Any:
         def take_sample() -> CpuSample:
             sample = sampler.take_sample()
+            _used_core_counts.pop(key, None)
             if call.supervisor is not None:
-                call.supervisor.record_sample(sample)
+                call.supervisor.record_sample(sample.exclude_cores(_count_used_cores(worker)))
+            _used_core_counts[key] = sample.used_core_count
             return sample
 
+        key = worker.is_urgent, worker.process.pid
         try:
             sampler = CpuSampler(worker.process.pid, self._core_count)
         except psutil.NoSuchProcess as error:
@@ -254,6 +272,7 @@ class WorkerPool:
             raise
         finally:
             watchdog.cancel()
+            _used_core_counts.pop(key, None)
             self._started_at.pop(worker.process.pid, None)
 
     async def run_function(

@@ -72,9 +72,24 @@ def test_a_batch_ends_after_a_pause_or_after_at_most_a_minute():
     assert compute_batch_end(2**40, first_seen_at=10, changed_at=500) == 70
 
 
-def test_a_divided_merge_waits_up_to_two_minutes_for_a_fast_burst():
-    ends = [compute_batch_end(size * 2**20, 10, 500, True, True) for size in (1, 3600, 2**20)]
-    assert ends == [70, 100, 130]
+@pytest.mark.parametrize(
+    ("mebibytes", "started_at", "changed_at", "is_divided", "now", "expected"),
+    [
+        pytest.param(400, 10, 19, False, 20, (True, True), id="a burst"),
+        pytest.param(400, 18, 19, False, 20, (True, False), id="a short round"),
+        pytest.param(100, 10, 19, False, 20, (False, False), id="steady uploads"),
+        pytest.param(40, 19, 19, False, 20, (False, False), id="a few uploads"),
+        pytest.param(400, 10, 16, False, 20, (False, False), id="a pause"),
+        pytest.param(4000, 10, 61, False, 61, (False, False), id="a minute on one node"),
+        pytest.param(4000, 10, 61, True, 61, (True, True), id="a minute on several"),
+        pytest.param(4000, 10, 121, True, 121, (False, False), id="two minutes"),
+    ],
+)
+def test_a_round_waits_or_is_cancelled_while_a_burst_lasts(
+    mebibytes, started_at, changed_at, is_divided, now, expected
+):
+    inflow = decisions.Inflow(mebibytes * 2**20, started_at, changed_at, 0.0, is_divided)
+    assert (inflow.is_burst(now), inflow.should_cancel_round(now)) == expected
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """A slow round of a merge delays neither publications nor acknowledgements without a bound."""
 
 import asyncio
+import math
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -74,6 +75,35 @@ async def test_a_retraction_is_acknowledged_in_a_round_that_was_expected_to_be_s
     node.after_merge = run_next_call
     chunk = node.archive.store.read_ledger_chunk(await node.publish_version())
     assert [item.contribution_id for item in chunk.retractions] == [receipt.contribution_id]
+
+
+async def test_a_round_that_began_in_a_burst_is_repeated_once_after_its_end(nodes, monkeypatch):
+    monkeypatch.setattr(decisions, "_MIN_CANCELLED_ROUND_SECONDS", 0.0)
+    monkeypatch.setattr(decisions, "_FLOOD_BYTES_PER_SECOND", 0.0)
+    node, other, _ = nodes
+    await node.submit_rows(1)
+    round_count, is_cancelled = 0, asyncio.Event()
+
+    async def block_first_round():
+        nonlocal round_count
+        if (round_count := round_count + 1) == 1:
+            await other.submit_rows(2)
+            tail = await other.archive.reconcile_copies()
+            node._backlog.pending["p"] = PendingWork(
+                0, tail=tail, first_seen_at=math.inf, changed_at=math.inf
+            )
+            try:
+                await asyncio.Event().wait()
+            finally:
+                is_cancelled.set()
+
+    node.after_merge = block_first_round
+    publication = asyncio.create_task(node.publish_version())
+    await is_cancelled.wait()
+    await other.submit_rows(3)  # The tail is not locked.
+    assert round_count == 1
+    node._backlog.pending["p"].changed_at = -math.inf
+    assert ((await publication).contribution_count, round_count) == (3, 2)
 
 
 async def test_steady_uploads_cost_one_round_and_enter_the_next_version(nodes):

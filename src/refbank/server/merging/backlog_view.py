@@ -8,7 +8,7 @@ from refbank.protocol.ledger import Receipt
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.pending_work import PendingWork
 from refbank.server.ledger.tail import Tail
-from refbank.server.merging.decisions import LEASE_SECONDS
+from refbank.server.merging.decisions import LEASE_SECONDS, Inflow
 from refbank.server.merging.drafts import DraftBuilder
 
 POLL_SECONDS = 1.0
@@ -37,6 +37,19 @@ class BacklogView:
         for receipt, seconds in self.estimate_seconds(tail):
             station_seconds[receipt.station_id] += seconds
         return max(station_seconds.values(), default=0.0)
+
+    def measure_inflow(self, merged: Tail, started_at: float) -> Inflow | None:
+        """Return the uploads besides `merged`; None if a removal waits, which is urgent."""
+        work, part_type = self.work, self._builder.part_type
+        if work is None or work.tail.row_count <= merged.row_count or work.tail.list_removals():
+            return None
+        return Inflow(
+            4 * part_type.dimension * (work.tail.row_count - merged.row_count),
+            started_at,
+            work.changed_at,
+            work.first_seen_at,
+            self._backlog.compute_speedup(part_type) > 1,
+        )
 
     def is_blocking_other_part_type(self, now: float) -> bool:
         """Return whether another part type needs a worker of this node, or its memory."""

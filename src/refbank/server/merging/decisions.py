@@ -22,9 +22,10 @@ _RANK_DELAY_SECONDS = 2.0
 _MAX_COUNTED_FAILURE_COUNT = 10
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_BATCH_SECONDS = 60.0
-# A second round of a burst would cost nearly as much as the first. A divided merge may wait longer,
-# since its first attempt has more nodes than admission counts on.
-_BURST_BYTES_PER_SECOND, _MAX_BURST_SECONDS = 40 * 2**20, 120.0
+# A divided merge may wait longer, since its first attempt has more nodes than admission counts on.
+_MAX_DIVIDED_BATCH_SECONDS = 120.0
+_MAX_QUIET_SECONDS = 3.0
+_MIN_CANCELLED_ROUND_SECONDS = 5.0  # A shorter round costs less than a new worker.
 
 # Uploads that arrive faster than this, to all part types, outrun the merges of a node.
 _FLOOD_BYTES_PER_SECOND = 12 * 2**20
@@ -94,11 +95,7 @@ def detect_flood(backlogs: Iterable[tuple[int, int, float]]) -> bool:
 
 
 def compute_batch_end(
-    pending_bytes: int,
-    first_seen_at: float,
-    changed_at: float,
-    is_flooded: bool = False,
-    is_divided: bool = False,
+    pending_bytes: int, first_seen_at: float, changed_at: float, is_flooded: bool = False
 ) -> float:
     """Return when to merge: after a pause in the uploads, or a wait that grows with their size.
 
@@ -107,10 +104,7 @@ def compute_batch_end(
     batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_BATCH_SECONDS)
     if is_flooded:
         batch_seconds = _MAX_BATCH_SECONDS
-    if is_divided:
-        burst_seconds = min(pending_bytes / _BURST_BYTES_PER_SECOND, _MAX_BURST_SECONDS)
-        batch_seconds = max(batch_seconds, burst_seconds)
-    quiet_seconds = min(batch_seconds / 4, 3.0)
+    quiet_seconds = min(batch_seconds / 4, _MAX_QUIET_SECONDS)
     return min(first_seen_at + batch_seconds, changed_at + quiet_seconds)
 
 
@@ -180,6 +174,34 @@ class LockedRound:
             and first_seen_at - self.committed_at < _BUSY_SECONDS
             and self.seconds < _MAX_OPTIONAL_LOCK_SECONDS
         )
+
+
+@dataclass(frozen=True)
+class Inflow:
+    """The uploads to one part type since `started_at`, which no round has merged."""
+
+    byte_count: int
+    started_at: float
+    changed_at: float
+    first_seen_at: float  # of the version's oldest entry
+    is_divided: bool  # whether other nodes can share the merge
+
+    def is_burst(self, now: float) -> bool:
+        """Return whether the next round should wait for further uploads.
+
+        Each large round writes the whole bank, and the next one evicts much of it again.
+        """
+        max_seconds = _MAX_DIVIDED_BATCH_SECONDS if self.is_divided else _MAX_BATCH_SECONDS
+        seconds = max(now - self.started_at, _MIN_CANCELLED_ROUND_SECONDS)
+        return (
+            self.byte_count > _FLOOD_BYTES_PER_SECOND * seconds
+            and now < self.changed_at + _MAX_QUIET_SECONDS
+            and now < self.first_seen_at + max_seconds
+        )
+
+    def should_cancel_round(self, now: float) -> bool:
+        """Return whether the round that began at `started_at` began in a pause of a burst."""
+        return now - self.started_at >= _MIN_CANCELLED_ROUND_SECONDS and self.is_burst(now)
 
 
 def should_lock_first_round(last: LockedRound, row_count: int) -> bool:

@@ -135,7 +135,10 @@ class Publication:
         try:
             await builder.load_head()
             self._replicated_digests.update(builder.draft.list_blobs() if builder.draft else ())
-            if last_round is not None and self._should_lock_first_round(snapshot, last_round):
+            work = self._view.work
+            if work and await self._wait_for_burst_end(work.first_seen_at):
+                snapshot = await self._read_snapshot()
+            elif last_round is not None and self._should_lock_first_round(snapshot, last_round):
                 snapshot = await self._read_snapshot(should_lock=True)
             await self._run_rounds(snapshot)
         finally:
@@ -164,12 +167,28 @@ class Publication:
             ):
                 await self.lease.unlock_tail()
 
+    async def _wait_for_burst_end(self, started_at: float) -> bool:
+        """Return whether it has waited. The unmerged uploads have arrived since `started_at`."""
+        has_waited, called_at = False, time.monotonic()
+        while not self.lease.is_tail_locked:
+            inflow = self._view.measure_inflow(self._builder.merged, started_at)
+            if inflow is None or not inflow.is_burst(time.monotonic()):
+                break
+            with self.tracker.suspend_deadline():
+                await asyncio.sleep(POLL_SECONDS / 4)
+            has_waited = True
+        if has_waited:
+            self._started_at += time.monotonic() - called_at  # The merge was not slow.
+            self.tracker.log_step("waited for the end of a burst")
+        return has_waited
+
     async def _run_rounds(self, snapshot: TransactionResult) -> None:
         while True:
             self._progress = progress = replace(self._progress, round_started_at=time.monotonic())
             merged_count, is_locked = self._builder.merged.row_count, self.lease.is_tail_locked
             if (draft := await self._run_round(snapshot)) is None:
                 self._progress = replace(progress, restart_count=progress.restart_count + 1)
+                await self._wait_for_burst_end(progress.round_started_at)
                 should_lock = False
             else:
                 self.tracker.log_step("built a draft")
@@ -183,6 +202,7 @@ class Publication:
                         return
                     unmerged = await self._read_unmerged()
                 self._progress = progress = replace(progress, round_count=progress.round_count + 1)
+                await self._wait_for_burst_end(progress.round_started_at)
                 station_seconds = self._view.estimate_largest_station(unmerged)
                 should_lock = decisions.should_lock_tail(
                     progress, station_seconds, time.monotonic()
@@ -217,6 +237,10 @@ class Publication:
                     if decisions.should_restart(progress, saved, kept, now):
                         self.tracker.log_step("cancelled a merge of retracted contributions")
                         return None
+                inflow = self._view.measure_inflow(tail, progress.round_started_at)
+                if inflow and inflow.should_cancel_round(now) and not self._resize.is_running:
+                    self.tracker.log_step("cancelled a round that began before the end of a burst")
+                    return None
                 if self._resize.is_running and decisions.should_interrupt_resize(
                     progress,
                     self.lease.is_tail_locked,

@@ -132,9 +132,8 @@ class MergeScheduler:
             return work.first_seen_at
         if self._get_steady_round(part_type.name, work):
             pending_bytes = 0  # The uploads that have waited for the lock are no sign of a burst.
-        is_divided = self._is_flooded and self._backlog.compute_speedup(part_type) > 1
         return compute_batch_end(
-            pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded, is_divided
+            pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded
         )
 
     def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:

@@ -53,6 +53,8 @@ def load_indexes(
             shard = load_shard(blobs, layout, loaded, shard_thread_count)
         else:
             opened = shard if isinstance(shard, OpenShard) else None
+            if opened and opened.rows.files.blobs.directory != blobs.directory:
+                opened = None  # Another part type has the same base, but not the same deltas.
             shard = open_shard(_MergeRowReader(blobs), layout, opened, shard_thread_count)
         _shards[layout.base] = shard
         return shard.index

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import itertools
+import os
 from contextlib import closing
 from typing import Any, NoReturn
 
@@ -29,11 +30,16 @@ from refbank.vectors import VectorIds, Vectors, compute_vectors_digest
 _BUFFER_BYTES = 2**18
 _MAX_GAP_BYTES = 4096  # reading across a smaller gap costs less than another system call
 _MIN_THREAD_ROW_COUNT = 16_384
+_MAX_LOCATION_COUNT = 2**16
 
 # Called from the kernel, because Python threads that make short reads contend for the GIL.
 _pread = types.ExternalFunction(
     "pread", types.intp(types.intc, types.uintp, types.uintp, types.int64)
 )
+_open = types.ExternalFunction("open", types.intc(types.uintp, types.intc))
+_close = types.ExternalFunction("close", types.intc(types.intc))
+_OPEN_FLAGS = os.O_RDONLY | os.O_CLOEXEC
+_UNKNOWN_LOCATION = b"\0", 0
 
 
 @compile_cached
@@ -75,6 +81,38 @@ def _copy_records(
     return True
 
 
+@compile_cached
+def _copy_from_files(
+    paths: NDArray[np.uint8],
+    records_offsets: NDArray[np.int64],
+    keys: NDArray[np.uint64],
+    bounds: NDArray[np.int64],
+    multipliers: NDArray[np.uint64],
+    row_indices: VectorIds,
+    buffer: NDArray[np.uint32],
+    output: NDArray[np.uint32],
+    positions: VectorIds,
+) -> NDArray[np.bool_]:
+    """Call `_copy_records` for the rows between each two `bounds`, and return its results."""
+    is_copied = np.zeros(len(paths), np.bool_)
+    for index in range(len(paths)):
+        descriptor = _open(paths[index].ctypes.data, _OPEN_FLAGS)
+        if descriptor >= 0:
+            start, stop = bounds[index], bounds[index + 1]
+            is_copied[index] = _copy_records(
+                descriptor,
+                records_offsets[index],
+                keys[index],
+                multipliers,
+                row_indices[start:stop],
+                buffer,
+                output,
+                positions[start:stop],
+            )
+            _close(descriptor)
+    return is_copied
+
+
 @functools.lru_cache(maxsize=4096)
 def _encode_header(row_count: int, dimension: int) -> bytes:
     records = ("<u4", (row_count, dimension + 2))
@@ -96,6 +134,8 @@ class VectorReader:
         self._blobs, self.dimension, self._thread_count = blobs, dimension, thread_count
         self._tables = [item for item in (table, extension) if item is not None and len(item)]
         self._id_range = range(0)
+        # By first vector ID: the file and the offset from which a blob's records were last read.
+        self._locations: dict[int, tuple[bytes, int]] = {}
         if self._tables:
             first, last = self._tables[0][0], self._tables[-1][-1]
             stop = last["first_vector_id"] + last["row_count"]
@@ -145,7 +185,20 @@ class VectorReader:
         word_count, words = self.dimension + 2, output.view(np.uint32)
         buffer = np.empty((_BUFFER_BYTES // (4 * word_count) + 1, word_count), np.uint32)
         digests, row_counts, keys = table["blob"], table["row_count"], table["digest_key"]
-        for start, stop in itertools.pairwise([*starts.tolist(), len(owners)]):
+        bounds, first_ids = np.append(starts, len(owners)), table["first_vector_id"][owners[starts]]
+        locations = [self._locations.get(first_id) for first_id in first_ids.tolist()]
+        is_copied = np.zeros(len(starts), np.bool_)
+        if any(locations):
+            paths, offsets = zip(*(item or _UNKNOWN_LOCATION for item in locations), strict=True)
+            is_copied = _copy_from_files(
+                np.array(paths).view(np.uint8).reshape(len(paths), -1),
+                np.array(offsets),
+                keys[owners[starts]],
+                bounds,
+                *(CHECKSUM_MULTIPLIERS, row_indices, buffer, words, positions),
+            )
+        for index in np.flatnonzero(~is_copied).tolist():
+            start, stop = bounds[index : index + 2]
             header = _encode_header(int(row_counts[owner := owners[start]]), self.dimension)
             with closing(self._blobs.open_blob(digests[owner].tobytes().hex())) as file:
                 is_intact = file.read_range(0, len(header)) == header and _copy_records(
@@ -160,6 +213,9 @@ class VectorReader:
                 )
             if not is_intact:
                 self._reject_blob(table[owner])
+            if len(self._locations) < _MAX_LOCATION_COUNT:
+                path = os.fsencode(file.file.name) + b"\0"
+                self._locations[int(first_ids[index])] = path, file.offset + len(header)
 
     def _reject_blob(self, entry: Any) -> NoReturn:
         """Raise MissingBlobError for a corrupt blob, and InvalidInputError for an intact one."""

@@ -45,6 +45,7 @@ from refbank.storage.metadata import Record
 
 _REPORT_TIMEOUT_SECONDS, _QUORUM_TIMEOUT_SECONDS = 2.0, 4.0
 _UNPUBLISHED_TIMEOUT_SECONDS = 8.0  # Prometheus waits 10 s for a scrape.
+_LOAD_REPORT_TIMEOUT_SECONDS = 10.0  # The node with the highest demand may have a saturated link.
 _MIN_DEMAND_CHANGE_CORES = 0.2
 _MIN_RATE_CHANGE = 5.0  # parts per second
 _MAX_REPORTS_PER_SECOND = 50.0  # bounds the gathering node's traffic in a large cluster
@@ -149,6 +150,8 @@ class Reporter:
     async def _gather_reports(
         self, *, with_processes: bool, with_stations: bool = False
     ) -> dict[Member, NodeReport]:
+        seconds = _REPORT_TIMEOUT_SECONDS if with_processes else _LOAD_REPORT_TIMEOUT_SECONDS
+
         async def request_report(member: Member) -> NodeReport:
             state = self._peers.get_state(member)
             if state is not None and (with_processes or state.loaded):
@@ -158,7 +161,7 @@ class Reporter:
                         "GET",
                         "/internal/report",
                         query={"processes": int(with_processes), "stations": int(with_stations)},
-                        timeout_seconds=_REPORT_TIMEOUT_SECONDS,
+                        timeout_seconds=seconds,
                     )
                     return msgspec.json.decode(body, type=NodeReport)
                 problem = create_missing_report_problem(member.node_id)

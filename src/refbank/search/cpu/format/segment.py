@@ -33,7 +33,7 @@ from refbank.search.cpu.indexing.encoding import (
     allocate_encoding_buffers,
     encode_leaves,
 )
-from refbank.search.cpu.indexing.ordering import order_rows
+from refbank.search.cpu.indexing.ordering import MIN_ROUND_COUNT, order_rows
 from refbank.search.cpu.indexing.strata import NormRange, compute_norms
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.structs import allocate_aligned, create_struct
@@ -213,9 +213,12 @@ def encode_segment(
     labels: Indices,
     thread_count: int,
     clusters: Indices | None = None,
+    round_count: int = MIN_ROUND_COUNT,
 ) -> Segment:
     """Copy and encode at least one row. `labels` are cells, and no group mixes `clusters`."""
-    order, run_starts, radii = order_rows(partition, vectors, labels, clusters, thread_count)
+    order, run_starts, radii = order_rows(
+        partition, vectors, labels, clusters, thread_count, round_count
+    )
     leaf_rows, group_rows = _split_runs(run_starts, LEAF_ROWS), _split_runs(run_starts, GROUP_ROWS)
     plan = LeafPlan(leaf_rows, labels[order[leaf_rows]], np.searchsorted(leaf_rows, group_rows))
     ordered = allocate_aligned(vectors.size, np.float32).reshape(vectors.shape)

@@ -18,6 +18,7 @@ from refbank.search.cpu.format.layout import (
 from refbank.search.cpu.format.partition import Partition
 from refbank.search.cpu.format.planes import Planes
 from refbank.search.cpu.format.segment import Segment, encode_segment
+from refbank.search.cpu.indexing.ordering import choose_round_count
 from refbank.search.cpu.indexing.strata import NormRange
 from refbank.search.cpu.indexing.training import train_partition
 from refbank.search.cpu.runtime.cancellation import Cancellation
@@ -61,7 +62,10 @@ class Subindex:
         partition, labels, clusters = train_partition(
             vectors, query_count, thread_count, query_sample
         )
-        segment = encode_segment(partition, vectors, row_ids, labels, thread_count, clusters)
+        round_count = choose_round_count(len(vectors), query_count)
+        segment = encode_segment(
+            partition, vectors, row_ids, labels, thread_count, clusters, round_count
+        )
         if clusters is None:
             return cls(partition, (segment,), None)
         return cls(partition, (segment,), Planes.encode(segment, 0, thread_count, query_sample))

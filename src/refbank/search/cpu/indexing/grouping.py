@@ -5,6 +5,7 @@ The order affects speed, never results. Both levels are sets of 32 members: rows
 
 from __future__ import annotations
 
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -60,6 +61,9 @@ REGION_SETS, MAX_REGION_SETS = 96, 192
 MIN_ROUND_SETS = 32  # Few sets converge in few rounds.
 ITERATION_COUNT = 3  # in each round
 GROUP_ROUND_COUNT = 16
+# A member pulls its own center towards itself, which hides swaps that pay. So its squared distance
+# to that center counts this share more. More still in the early rounds anneals the sets.
+FINAL_SWAP_BIAS, SWAP_BIAS_PER_ROUND = 0.025, 0.0015
 _CENTER_CODE_LIMIT = np.float32(64)  # suits every instruction set
 _SIGN_BITS = np.uint32(CODE_OFFSET * 0x01010101)
 _MAX_MEMBERS = MAX_REGION_SETS * SET_SIZE
@@ -72,7 +76,7 @@ BALANCE_TASK = StructType(
     sets=CPointer(int64),  # in the order of their regions
     region_starts=CPointer(int64),
     region_count=int64,
-    iteration_count=int64,
+    swap_bias=float32,
     # Of the current region:
     matrix=CPointer(uint8),  # [member / 64][PLANE_AXES / 4][64][4]
     center_codes=CPointer(int8),
@@ -93,7 +97,8 @@ def order_by_balanced_kmeans(
     centers = _balance_sets(sketches, halves, round_count, thread_count)
     half_order = np.arange(len(halves))
     if len(groups := half_order[: len(halves) & -SET_SIZE].reshape(-1, SET_SIZE)) > 1:
-        _balance_sets(np.rint(centers).astype(np.int8), groups, GROUP_ROUND_COUNT, thread_count)
+        codes = np.rint(centers).astype(np.int8)
+        _balance_sets(codes, groups, min(round_count, GROUP_ROUND_COUNT), thread_count)
     typical_tail = float(np.median(_measure_tails(sketches[:: 1 + len(sketches) // 1024], 0)))
 
     def sort_rows(start: int, end: int) -> None:
@@ -124,7 +129,7 @@ def _balance_sets(
     centers, rng = np.empty((len(members), PLANE_AXES), np.float32), np.random.default_rng(0)
     sets, starts = np.arange(len(members)), np.r_[0 : len(members) : REGION_SETS, len(members)]
 
-    def process_range(start: int, end: int) -> None:
+    def process_range(swap_bias: float, start: int, end: int) -> None:
         create_struct(
             BALANCE_TASK,
             sketches=sketches,
@@ -133,7 +138,7 @@ def _balance_sets(
             sets=sets,
             region_starts=starts[start:],
             region_count=end - start,
-            iteration_count=ITERATION_COUNT,
+            swap_bias=swap_bias,
             matrix=allocate_aligned(_MAX_MEMBERS * PLANE_AXES, np.uint8),
             center_codes=allocate_aligned(MAX_REGION_SETS * PLANE_AXES, np.int8),
             center_terms=allocate_aligned(MAX_REGION_SETS, np.float32),
@@ -141,10 +146,12 @@ def _balance_sets(
             own_scores=allocate_aligned(_MAX_MEMBERS, np.float32),
         ).run_kernel(_balance_regions)
 
-    for round_index in range(min(round_count, 1 + len(members) // MIN_ROUND_SETS)):
+    round_count = min(round_count, 1 + len(members) // MIN_ROUND_SETS)
+    for round_index in range(round_count):
         if round_index:
             sets, starts = _draw_regions(centers, rng, thread_count)
-        run_in_ranges(process_range, len(starts) - 1, 1, thread_count)
+        swap_bias = FINAL_SWAP_BIAS + SWAP_BIAS_PER_ROUND * (round_count - 1 - round_index)
+        run_in_ranges(partial(process_range, swap_bias), len(starts) - 1, 1, thread_count)
     return centers
 
 
@@ -203,8 +210,16 @@ def _score_members(task: StructPointer, sets: Any, count: int, stride: int) -> N
                 scores = convert_to_float(products[index]) - task.center_terms[first + index]
                 store_vector(task.scores + ((first + index) * stride + member), scores)
     for index in range(count):
-        scores = load_vector(task.scores + index * (stride + SET_SIZE), SET_SIZE)
-        store_vector(task.own_scores + index * SET_SIZE, scores)
+        center = load_vector(task.centers + sets[index] * PLANE_AXES, PLANE_AXES)
+        members, scores = (
+            task.members + sets[index] * SET_SIZE,
+            task.scores + index * (stride + SET_SIZE),
+        )
+        for lane in range(SET_SIZE):
+            sketch = load_vector(task.sketches + members[lane] * PLANE_AXES, PLANE_AXES)
+            offsets = convert_to_float(sketch) - round_lanes(center)
+            bias = task.swap_bias / 2 * reduce_sum(offsets * offsets)  # The sum is exact.
+            task.own_scores[index * SET_SIZE + lane] = scores[lane] - bias
 
 
 @compile_inline
@@ -240,8 +255,8 @@ def _balance_regions(argument: Any) -> None:
         sets = task.sets + task.region_starts[region]
         count = task.region_starts[region + 1] - task.region_starts[region]
         stride = ((count * SET_SIZE + LEAF_ROWS - 1) & -LEAF_ROWS) + 16  # avoids cache conflicts
-        for iteration in range(task.iteration_count + 1):
+        for iteration in range(ITERATION_COUNT + 1):
             _update_centers(task, sets, count)
-            if iteration < task.iteration_count:
+            if iteration < ITERATION_COUNT:
                 _score_members(task, sets, count, stride)
                 _swap_members(task, sets, count, stride)

@@ -25,7 +25,10 @@ from refbank.search.cpu.runtime.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 VARIANCE_SAMPLE_ROWS = 128
-ROUND_COUNT = 12
+# Rounds of balanced k-means, each of 0.2 microseconds a row. The most are for a large cell that
+# serves any number of queries. See journal/search-leaf-planes.md.
+MIN_ROUND_COUNT, ROUND_COUNT, MAX_ROUND_COUNT = 3, 12, 48
+ROWS_PER_ROUND = 8192
 # A row is an outlier if its residual exceeds the cell's typical one by this factor.
 OUTLIER_RATIO = 1.25
 
@@ -41,12 +44,20 @@ ORDER_TASK = StructType(
 )
 
 
+def choose_round_count(row_count: int, query_count: float) -> int:
+    """Return the rounds of balanced k-means for the first segment of a partition."""
+    if query_count < np.inf:
+        return ROUND_COUNT
+    return min(max(row_count // ROWS_PER_ROUND, ROUND_COUNT), MAX_ROUND_COUNT)
+
+
 def order_rows(
     partition: Partition,
     vectors: Vectors,
     labels: Indices,
     clusters: Indices | None,
     thread_count: int,
+    round_count: int,
 ) -> tuple[Indices, Indices, NDArray[np.float32]]:
     """Return the row indices in storage order, where each run starts, and each cell's radius.
 
@@ -82,7 +93,7 @@ def order_rows(
     min_run_count = 1 + len(outlier_counts) * MIN_THREAD_ROWS // len(labels)
     run_in_ranges(process_range, len(outlier_counts), min_run_count, thread_count)
     if len(sketches):
-        positions = order_by_balanced_kmeans(sketches, positions, ROUND_COUNT, thread_count)
+        positions = order_by_balanced_kmeans(sketches, positions, round_count, thread_count)
     return by_label[positions], run_starts, radii
 
 

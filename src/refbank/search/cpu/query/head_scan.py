@@ -7,11 +7,13 @@ from __future__ import annotations
 
 from typing import NamedTuple
 
-from numba import int8, int32, int64
+from numba import int8, int32, int64, uint16
 
 from refbank.search.cpu.format.layout import (
     BLOCK_HALVES,
     BLOCK_PAIRS,
+    BLOCK_TABLE,
+    COMBINED_ANCHORS,
     GROUP_ROWS,
     HALF_ROWS,
     HEAD_AXES,
@@ -24,6 +26,7 @@ from refbank.search.cpu.format.layout import (
     get_stage_axes,
 )
 from refbank.search.cpu.query.head_stages import (
+    ENTRY_SCALE,
     FIRST_CODES,
     HIGH_MASKS,
     LINE_BYTES,
@@ -49,6 +52,8 @@ from refbank.search.cpu.query.workspace import (
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
 from refbank.search.cpu.runtime.compiler import compile_function, compile_in_caller, compile_inline
 from refbank.search.cpu.runtime.head_products import (
+    FIRST_TILE,
+    PREFETCH_PAIR_BYTES,
     fill_padding,
     prefetch_line,
     select_entries,
@@ -66,7 +71,10 @@ BLOCK_LEAVES = BLOCK_HALVES // 2
 # which refines whole leaves at once.
 MAX_CANDIDATE_SHARE, MIN_DENSE_CANDIDATES = 1 / 4, 512
 MAX_SPARSE_VISITORS = 32  # Fewer may leave most halves of a block without a visitor.
-MIN_DENSE_HALVES = 12  # After a block with so many, the next one is probably read too.
+# After a block with so many pairs of a half and a visitor, all of the next one is prefetched. Or
+# else its first stage is, after a block with so many visited halves.
+MIN_DENSE_VISITS, MIN_DENSE_HALVES = 400, 12
+THIRD_STAGE = SECOND_CODES + LEAF_ROWS * HEAD_AXES  # from the start of a leaf
 _QUARTER_LISTS = BLOCK_HALVES + 1  # the index of the first in `list_starts` and `list_counts`
 
 
@@ -98,10 +106,38 @@ def _prefetch_stage(block: Block, quarter: int, stage: int) -> None:
 
 
 @compile_inline
-def _list_halves(scan: StructPointer, block: Block, half_count: int, visitor_count: int) -> int:
-    """Write each half's list of visitors, and return the mask of the halves that have any."""
+def _preload_stage(block: Block, quarter: int, stage: int, byte_count: int) -> None:
+    """Prefetch into the L1 cache, so that the stage's loop need not wait for the L2 cache."""
+    codes = _get_rows(block, quarter) + (SECOND_CODES if stage else FIRST_CODES)
+    prefetch_bytes(_get_pairs(block, quarter, stage), byte_count)
+    for line in range(HEAD_AXES // 4):
+        prefetch_bytes(codes + line * LINE_BYTES, byte_count)
+
+
+@compile_inline
+def _spread_prefetch(scan: StructPointer, byte_count: int, iteration_count: int) -> None:
+    """Make `iteration_count` iterations of the next loops prefetch `byte_count` bytes."""
+    step = byte_count // iteration_count + PREFETCH_PAIR_BYTES
+    scan.prefetch_step = step & -PREFETCH_PAIR_BYTES
+
+
+@compile_inline
+def _prefetch_supports(scan: StructPointer, visitor_count: int) -> None:
+    """Prefetch of the next block's table only the rows that the current visitors would read."""
+    table, scan.prefetched_bytes = scan.upcoming_block + BLOCK_TABLE, scan.block_bytes
+    for index in range(visitor_count):
+        slot = get_plane_slot(scan.codes + ENTRY_SCALE * int64(scan.visitors[index]))
+        for step in range(COMBINED_ANCHORS):
+            prefetch_line(table + cast_pointer(slot, uint16)[step])
+
+
+@compile_inline
+def _list_halves(
+    scan: StructPointer, block: Block, half_count: int, visitor_count: int
+) -> tuple[int, int]:
+    """Write each half's list of visitors. Return the mask of the nonempty ones, and their total."""
     visitors, masks, lists = scan.visitors, scan.half_masks, scan.first_lists
-    pending, halves, start = (1 << half_count) - 1, 0, 0
+    pending, halves, start, total = (1 << half_count) - 1, 0, 0, 0
     if visitor_count <= MAX_SPARSE_VISITORS:
         union = 0
         for index in range(visitor_count):
@@ -114,10 +150,11 @@ def _list_halves(scan: StructPointer, block: Block, half_count: int, visitor_cou
         fill_padding(lists + (start + count), visitors[0])
         scan.list_starts[half], scan.list_counts[half] = start, count
         start, halves = (start + count + 63) & -32, halves | int64(count > 0) << half
+        total += count
         if not block.is_cached and count:
             _prefetch_stage(block, 2 * half, 0)
             _prefetch_stage(block, 2 * half + 1, 0)
-    return halves
+    return halves, total
 
 
 @compile_inline
@@ -168,10 +205,12 @@ def _scan_quarters(
         if quarters:
             quarters &= quarters - 1
             rows, count = _get_rows(block, quarter), counts[quarter]
-            if not block.is_cached:
-                prefetch_line(rows)
-                for line in range(1 + get_stage_axes(cell, 2)[1] // 4):
-                    prefetch_line(rows + (SECOND_CODES + LEAF_ROWS * HEAD_AXES + line * LINE_BYTES))
+            if quarters:
+                _preload_stage(block, find_first_bit(quarters), 0, 64)
+                _preload_stage(block, find_first_bit(quarters), 1, 64)
+            prefetch_bytes(rows, 1)
+            for line in range(1 + get_stage_axes(cell, 2)[1] // 4):
+                prefetch_bytes(rows + (THIRD_STAGE + line * LINE_BYTES), 1)
             visitors, pairs = scan.second_lists + starts[quarter], _get_pairs(block, quarter, 1)
             scan_second_stage(scan, rows, pairs, quarter >> 1, visitors, count, masks, saved)
             workspace.counters.multiplications += count * QUARTER_ROWS * PLANE_AXES
@@ -202,16 +241,19 @@ def _scan_block(
 ) -> None:
     scan, counters = search.workspace.head_scan, search.workspace.counters
     uses_tiles = HAS_TILES and visitor_count >= search.min_tile_visitors
+    if visitor_count <= MAX_SPARSE_VISITORS:
+        _prefetch_supports(scan, visitor_count)
+    _spread_prefetch(scan, scan.block_bytes, visitor_count // 3 + 1)
     test_planes(scan, header, visitor_count, not uses_tiles)
     counters.multiplications += visitor_count * BLOCK_HALVES * PLANE_AXES
     counters.plane_tests += visitor_count
-    halves = pending = _list_halves(scan, block, half_count, visitor_count)
+    halves, visit_count = _list_halves(scan, block, half_count, visitor_count)
+    is_sparse, pending = visit_count < MIN_DENSE_VISITS, halves
+    scan.upcoming_bytes = 0 if is_sparse else BLOCK_LEAVES * block.leaf_bytes
+    _spread_prefetch(scan, scan.upcoming_bytes, visit_count // FIRST_TILE + BLOCK_LEAVES)
     if HAS_TILES and uses_tiles:
         scan_with_tiles(scan, block.leaves, block.leaf_bytes, block.pairs, halves)
-    # Short lists leave the loops no time to prefetch all of the next block.
-    prefetches_heads = (
-        visitor_count <= MAX_SPARSE_VISITORS and count_bits(halves) >= MIN_DENSE_HALVES
-    )
+    prefetches_heads = is_sparse and count_bits(halves) >= MIN_DENSE_HALVES
     upcoming = Block(
         cast_pointer(scan.upcoming_block + BLOCK_PAIRS, int32),
         scan.upcoming_leaves,
@@ -219,8 +261,6 @@ def _scan_block(
         scan.upcoming_leaf,
         block.is_cached,
     )
-    if visitor_count <= MAX_SPARSE_VISITORS:
-        scan.upcoming_bytes = 0
     while pending:
         half = find_first_bit(pending)
         pending &= pending - 1
@@ -229,6 +269,8 @@ def _scan_block(
             _prefetch_stage(upcoming, 2 * half + 1, 0)
         visitors, count = scan.first_lists + scan.list_starts[half], scan.list_counts[half]
         if not uses_tiles:
+            if pending:
+                _preload_stage(block, 2 * find_first_bit(pending), 0, 128)
             rows, pairs = _get_rows(block, 2 * half), _get_pairs(block, 2 * half, 0)
             scan_first_stage(scan, rows, pairs, half, visitors, count)
         counters.multiplications += count * HALF_ROWS * (PLANE_AXES if uses_tiles else HEAD_AXES)
@@ -299,7 +341,7 @@ def scan_heads(
                 leaves + leaves_bytes,
             )
             scan.upcoming_block, scan.prefetched_leaf_bytes = header + scan.block_bytes, 0
-            scan.prefetched_bytes, scan.upcoming_bytes = BLOCK_PAIRS, leaves_bytes
+            scan.prefetched_bytes = BLOCK_PAIRS
             prefetch_bytes(scan.upcoming_block, BLOCK_PAIRS)
             prefetch_bytes(segment.leaves[leaf], 256)
             prefetch_bytes(segment.live_masks + leaf, 1)

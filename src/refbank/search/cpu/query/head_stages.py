@@ -39,6 +39,7 @@ from refbank.search.cpu.query.workspace import (
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import (
     FIRST_TILE,
+    PREFETCH_PAIR_BYTES,
     TILE,
     add_integers,
     add_pair_products,
@@ -50,7 +51,7 @@ from refbank.search.cpu.runtime.head_products import (
     load_rows,
     multiply_pairs,
     multiply_rows,
-    prefetch_line,
+    prefetch_lines,
     store_integers,
     store_pass_mask,
     truncate_thresholds,
@@ -115,13 +116,12 @@ def _load_field(test: PlaneTest, start: int) -> Vector:
 
 
 @compile_inline
-def _prefetch_lines(start: Pointer, offset: int, end: int) -> int:
-    """Prefetch two lines unless `offset` has reached `end`, and return the next offset."""
+def _advance_prefetch(start: Pointer, offset: int, end: int, step: int) -> int:
+    """Prefetch `step` bytes unless `offset` has reached `end`, and return the next offset."""
     if offset >= end:
         return offset
-    prefetch_line(start + offset)
-    prefetch_line(start + (offset + 64))
-    return offset + 128
+    prefetch_lines(start + offset, step)
+    return offset + step
 
 
 @compile_inline
@@ -170,7 +170,7 @@ def test_planes(scan: StructPointer, block: Pointer, count: int, has_first_stage
     test, slot_codes = PlaneTest(block, scan.records, scan.thresholds, has_first_stage), scan.codes
     upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
     for start in range(0, count, TILE):
-        prefetched = _prefetch_lines(upcoming, prefetched, end)
+        prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
         entries = load_entries(visitors + start, TILE)
         codes = map_tuple(_get_codes, entries, slot_codes)
         biases, zeros = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
@@ -210,7 +210,7 @@ def scan_first_stage(
         scan.upcoming_bytes,
     )
     for _ in range(0, count, FIRST_TILE):
-        prefetched = _prefetch_lines(upcoming, prefetched, end)
+        prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
         visitors = hide_pointer(visitors)
         entries = load_entries(visitors, FIRST_TILE)
         codes = map_tuple(_get_codes, entries, slot_codes)
@@ -264,7 +264,7 @@ def scan_second_stage(
     upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
     masks_end = masks + count
     for _ in range(0, count, TILE):
-        prefetched = _prefetch_lines(upcoming, prefetched, end)
+        prefetched = _advance_prefetch(upcoming, prefetched, end, PREFETCH_PAIR_BYTES)
         visitors, masks, saved = hide_pointer(visitors), hide_pointer(masks), hide_pointer(saved)
         entries = load_entries(visitors, TILE)
         codes, zeros = (

@@ -131,6 +131,7 @@ HEAD_SCAN = StructType(
     upcoming_leaves=CPointer(uint8),
     upcoming_bytes=int64,
     prefetched_leaf_bytes=int64,
+    prefetch_step=int64,  # the bytes that each iteration of the current loop prefetches
     candidate_count=int64,
     candidate_counts=CPointer(int32),  # [slot], in the current groups
     list_starts=CPointer(int64),  # of 16 halves, their end, and 32 quarters

@@ -44,6 +44,7 @@ _IS_AVX512, _IS_X86 = INSTRUCTION_SET == "avx512_vnni", REGISTER_LANES > 4
 FIRST_TILE, TILE = 6 if _IS_AVX512 else 4, 4  # patches
 # A product of `multiply_rows` exceeds that of the signed codes by this times the patch codes' sum.
 PRODUCT_OFFSET = 0 if INSTRUCTION_SET in ("avx2", "arm_dot_product") else 128
+PREFETCH_PAIR_BYTES = 128
 LIST_PADDING = 32  # entries or masks that may be written or read after the end of a list
 
 SUMS, _FLOATS = VectorType(types.int32, LANE_COUNT), VectorType(types.float32, LANE_COUNT)
@@ -399,14 +400,30 @@ def hide_pointer(typing_context: Any, pointer: Any) -> Any:
     )
 
 
+def _emit_line_prefetch(builder: Any, address: Any) -> None:
+    options = INT32(0), INT32(2), INT32(1)
+    emit_call(
+        builder, "llvm.prefetch.p0", ir.VoidType(), _emit_offset(builder, address, 0), *options
+    )
+
+
 @intrinsic
 def prefetch_line(typing_context: Any, pointer: Any) -> Any:
     """Prefetch one cache line into the L2 cache."""
+    return types.void(pointer), create_generator(
+        lambda builder, _, address: _emit_line_prefetch(builder, address)
+    )
 
-    def emit(builder: Any, result_type: Any, address: Any) -> None:
-        options = INT32(0), INT32(2), INT32(1)
-        emit_call(
-            builder, "llvm.prefetch.p0", ir.VoidType(), _emit_offset(builder, address, 0), *options
-        )
 
-    return types.void(pointer), create_generator(emit)
+@intrinsic
+def prefetch_lines(typing_context: Any, pointer: Any, byte_count: Any) -> Any:
+    """Prefetch a positive `byte_count`, rounded up to pairs of lines, into the L2 cache."""
+
+    def emit(builder: Any, result_type: Any, start: Any, count: Any) -> None:
+        with emit_steps(builder, count, PREFETCH_PAIR_BYTES) as offset:
+            for line in range(0, PREFETCH_PAIR_BYTES, 64):
+                _emit_line_prefetch(
+                    builder, _emit_offset(builder, _emit_offset(builder, start, offset), line)
+                )
+
+    return types.void(pointer, types.int64), create_generator(emit)

@@ -154,7 +154,10 @@ def _fit_cell(
     full_rank = count_blocks(dimension, PANEL_AXES) * PANEL_AXES
     if (
         full_rank <= min(MAX_RANK, row_count // MIN_ROWS_PER_FULL_AXIS)
-        and (prefers_identity or full_rank * rank_cost <= spare_bytes + residual_bytes)
+        and (
+            prefers_identity
+            or full_rank * rank_cost <= spare_bytes + reserved_bytes + residual_bytes
+        )
         and fractions[-1] < MAX_FULL_RANK_FRACTION
         and _estimate_scan_costs(np.array(full_rank), rank_cost) < costs.min()
     ):

@@ -10,7 +10,6 @@ from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.indexing.kmeans import label_connected_clusters, run_kmeans
 from refbank.search.cpu.indexing.statistics import (
-    PROBE_COUNT,
     Matrix,
     compute_squared_norms,
     get_quantile,
@@ -36,7 +35,11 @@ REMAINDER_LABEL = 1
 # Planes replace the upper levels of the k-d tree, which are better if more rows than this survive.
 MAX_PLANE_SURVIVAL = 0.35
 # Leaf planes pay up to this many times as many, as in the densest shard of a bank of real features.
-ANCHOR_SURVIVAL_RATIO = 1.7
+ANCHOR_SURVIVAL_RATIO = 1.3
+# The estimate is higher in a small cell, whose sample is smaller. So that limit grows below this
+# size, with this exponent. See journal/search-leaf-planes.md.
+SMALL_CELL_ROWS, SMALL_CELL_EXPONENT = 500_000, 0.15
+SURVIVAL_PROBE_COUNT = 128
 MIN_PLANE_QUERIES = 200_000  # Fewer queries do not amortize building the planes.
 # Smaller cells pad too many leaves, and the table of a larger one exceeds its memory budget.
 MIN_PLANE_ROWS, MAX_PLANE_ROWS = 50_000, 2_500_000
@@ -69,7 +72,8 @@ class Clusters:
             survival = _estimate_plane_survival(centers, samples)
         # Whether one cell of all rows would pay, with planes alone or with leaf planes too.
         self.suit_planes = survival < MAX_PLANE_SURVIVAL
-        self.suit_anchors = survival < ANCHOR_SURVIVAL_RATIO * MAX_PLANE_SURVIVAL
+        factor = max(SMALL_CELL_ROWS / len(vectors), 1) ** SMALL_CELL_EXPONENT
+        self.suit_anchors = survival < factor * ANCHOR_SURVIVAL_RATIO * MAX_PLANE_SURVIVAL
 
     def assign_rows(self) -> tuple[Indices, NDArray[np.float32]]:
         """Return each row's cluster, and its squared distance to that center."""
@@ -114,12 +118,12 @@ def _estimate_plane_survival(centers: Vectors, samples: list[Vectors]) -> float:
     rows, _ = normalize_offsets(np.concatenate(samples), origin)
     labels, starts = np.repeat(np.arange(len(sizes)), sizes), np.cumsum(sizes) - sizes
     means = np.add.reduceat(rows, starts) / sizes[:, None].astype(np.float32)
-    probes = np.linspace(0, len(rows) - 1, PROBE_COUNT, dtype=np.int64)
+    probes = np.linspace(0, len(rows) - 1, SURVIVAL_PROBE_COUNT, dtype=np.int64)
     norms, anchors = compute_squared_norms(rows), means[labels[probes]]
     distances = np.partition(norms - 2 * rows[probes] @ rows.T, 1, axis=1)[:, 1] + norms[probes]
     heights = rows @ anchors.T - np.einsum("ij,ij->i", rows, means[labels])[:, None]
     probe_heights = np.einsum("ij,ij->i", rows[probes], anchors) - means @ rows[probes].T
-    separations = np.linalg.norm(means[:, None] - anchors, axis=2)
+    separations = np.stack([np.linalg.norm(means - anchor, axis=1) for anchor in anchors], 1)
     gaps = probe_heights - np.maximum.reduceat(heights, starts)
     survives = gaps <= np.sqrt(np.maximum(distances, 0)) * separations
     return float(np.average(survives.mean(axis=1), weights=sizes))

@@ -11,7 +11,8 @@ import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
-from refbank.search import Cancellation, ExactIndex, search_indexes
+from refbank.search import Cancellation, ExactIndex, prepare_indexes, search_indexes
+from refbank.search.cpu.query import workspace
 from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
@@ -191,6 +192,19 @@ def test_no_wake_up_is_lost_when_a_core_is_left_free(node):
         node.workers.leaves_core_free = index % 4 > 1
         jobs = {node.submit_job(f"s{number}", part) for number in range(3)}
         assert {node.check_next_outcome() for _ in jobs} == jobs
+
+
+def test_parts_of_a_prepared_bank_allocate_no_workspace(node, monkeypatch):
+    monkeypatch.setattr(workspace.WORKSPACE_RESERVE, "sizes", workspace.WorkspaceReserve.sizes)
+    monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
+    node.start(3)
+    node.indexes = [ExactIndex.build(np.random.default_rng(3).random((20_000, 16), np.float32))]
+    prepare_indexes(node.indexes)
+    monkeypatch.setattr(workspace, "_allocate_workspace", None)
+    for _ in range(2):  # The second parts are merged.
+        jobs = {node.submit_job(f"s{index}", part) for index, part in enumerate(PARTS)}
+        outcomes = dict(node.outcomes.get() for _ in jobs)
+        assert all(isinstance(outcomes[job], tuple) for job in jobs)
 
 
 def test_failed_search_is_reported_and_leaves_its_worker_running(node):

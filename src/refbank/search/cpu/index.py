@@ -34,6 +34,7 @@ from refbank.search.cpu.format.subindex import (
 )
 from refbank.search.cpu.indexing.strata import compute_norms
 from refbank.search.cpu.query.query import Search, prepare_homes
+from refbank.search.cpu.query.workspace import WORKSPACE_RESERVE
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.scaling import (
     MAX_TINY_PATCH_NORM,
@@ -52,6 +53,7 @@ UPDATE_ROW_SHARE, MIN_UPDATE_BYTES = 1 / 16, 32 * 2**20
 # Such an index serves many parts for each update, and each segment slows them by about 4%. It
 # therefore encodes a segment with less than this share of its rows again, with the added rows.
 MIN_SEGMENT_SHARE = 1 / 64
+MIN_RESERVING_ROW_COUNT = 20_000  # The parts of a smaller bank need few workspaces at once.
 
 
 class ExactIndex:
@@ -533,6 +535,8 @@ def prepare_indexes(
             prepare_homes(scope, thread_count, cancellation)
             scope.derive_lazy_arrays(thread_count, cancellation)
             scope.get_samples(cancellation)
+            if scope.row_count >= MIN_RESERVING_ROW_COUNT:
+                WORKSPACE_RESERVE.fill_pool(scope.workspace_sizes)
         scaled = [
             i._get_scaled_index(thread_count, cancellation) for i in indexes if i._tiny_subindexes
         ]

@@ -21,6 +21,7 @@ from refbank.interpreter import create_contended_lock, wait_for_item
 from refbank.protocol.call_options import Extension
 from refbank.protocol.scores import ProbeReply
 from refbank.search import Cancellation, SearchCancelledError
+from refbank.search.cpu.query.workspace import WORKSPACE_RESERVE
 from refbank.search.cpu.runtime.threads import Slice, redirect_threads
 from refbank.server.concurrency import log_failure
 from refbank.server.scoring.fair_queue import AccountKey, Batch, FairQueue, Job
@@ -85,12 +86,14 @@ class ScoringWorkers:
         ]
 
     def start(self) -> None:
+        # A search whose worker also serves others keeps a second workspace.
+        WORKSPACE_RESERVE.count = self.thread_count + min(self.thread_count, 4)
         for thread in self._threads:
             thread.start()
 
     def stop(self) -> None:
         with self._lock:
-            self._is_stopped = True
+            self._is_stopped, WORKSPACE_RESERVE.count = True, 0
             for search in self._searches.values():
                 search.cancellation.cancel()
         for _ in self._threads:

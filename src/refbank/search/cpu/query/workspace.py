@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import operator
 from collections import deque
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -298,6 +300,7 @@ SEARCH = StructType(
     cancellation_flags=CPointer(int64),  # set by another thread
 )
 
+_SPARE_COLUMN_COUNT = 256  # for the subindexes that updates add
 _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
 
 
@@ -442,12 +445,34 @@ def _allocate_workspace(
 
 def acquire_workspace(min_sizes: tuple[int, ...]) -> tuple[tuple[int, ...], Struct]:
     """Return a workspace and its sizes. Reuse avoids page faults on several megabytes per call."""
+    new_sizes = min_sizes
     with suppress(IndexError):
-        sizes, workspace = _idle_workspaces.pop()
-        min_sizes = tuple(map(max, sizes, min_sizes))
-        if min_sizes == sizes:
-            return sizes, workspace
-    return min_sizes, _allocate_workspace(*min_sizes)
+        while True:
+            sizes, workspace = _idle_workspaces.pop()
+            if all(map(operator.ge, sizes, min_sizes)):
+                return sizes, workspace
+            new_sizes = tuple(map(max, sizes, new_sizes))
+    return new_sizes, _allocate_workspace(*new_sizes)
+
+
+@dataclass
+class WorkspaceReserve:
+    """Allocates workspaces before live parts need them, since each one takes up to 50 ms."""
+
+    count: int = 0  # A node sets it.
+    sizes: tuple[int, ...] = 6 * (0,)
+
+    def fill_pool(self, scope_sizes: tuple[int, ...]) -> None:
+        min_sizes = *scope_sizes, MAX_BATCH_QUERIES
+        if self.count and any(map(operator.lt, self.sizes, min_sizes)):
+            width, column_count, *others = map(max, self.sizes, min_sizes)
+            self.sizes = sizes = width, column_count + _SPARE_COLUMN_COUNT, *others
+            workspaces = [(sizes, _allocate_workspace(*sizes)) for _ in range(self.count)]
+            _idle_workspaces.clear()
+            _idle_workspaces.extend(workspaces)
+
+
+WORKSPACE_RESERVE = WorkspaceReserve()
 
 
 def release_workspace(sizes: tuple[int, ...], workspace: Struct) -> None:

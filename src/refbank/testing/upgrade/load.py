@@ -20,6 +20,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 import refbank
 from refbank import Client, Station
@@ -42,7 +43,8 @@ _PERMANENT_PART_INDEX = 20  # The bank gets it first, and nobody removes it.
 _INSPECTED_PART_COUNT = 10
 _WITHDRAWN_ROW_INDICES = (1, 5)
 _REASON = "upgrade check"
-_MIXTURE = Mixture("clustered", 0)
+with threadpool_limits(1):  # The audit needs the same bits, and BLAS rounds by its thread count.
+    _MIXTURE = Mixture("clustered", 0)
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):

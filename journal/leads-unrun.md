@@ -9,10 +9,8 @@ settled ones.
 
 **Operations**
 
-- On 2M real rows and 16 AVX2 cores, both releases refuse parts at 12 parts/s, which should take under half of the
-  cores with the new kernel. Not examined; the fair queue may take a heavy part type's stations for a flood.
 - In a flood of uploads, merges wait up to 60 s, and a restart begins that wait again.
-- Seen in single runs: a worse p99 than 0.5.0 on Python 3.11, while stations connect and during a divided merge; one run of
+- Seen in single runs: a worse p99 while stations connect and during a divided merge; one run of
   `benchmarks.uploads.rate` that ended without output; two log lines about a lost quorum in a storm.
 - Seen once, at a load average of 590, and not examined: the short campaigns of disk and connection regressions failed.
 - No node takes over a late merger if all its peers have already failed a merge of that version.

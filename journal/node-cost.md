@@ -49,7 +49,7 @@ need fewer steps at which its threads wait for each other.
 The differences are within those of one release's runs, and the diff adds only a few lookups to a part's path. At
 800 parts/s, these cores are 75% busy, and one stall decides a trial. The later code on Python 3.11 took the same CPU as
 0.5.0 (7.8 and 7.1 ms), but had the worse p99 in the one pair that was run: 109 and 468 against 81 and 303. In another run
-it refused 12% at 800. Both were the first start on a directory of 0.5.0. Whether that is a regression is open.
+it refused 12% at 800. Both were the first start on a directory of 0.5.0. [It was one](time-in-a-node.md#the-p99-against-release-050), at the start only.
 
 ## Failures at the peak
 

@@ -74,7 +74,7 @@ class SimulatedNode:
             self.now += STEP_SECONDS
 
 
-@pytest.mark.parametrize("worker_count", [1, 2, 4])
+@pytest.mark.parametrize("worker_count", [1, 2, 4, 8])
 @pytest.mark.parametrize(
     "fault",
     [

@@ -1,4 +1,4 @@
-"""Times an image file to its verdict on a station's replica, for each given extractor.
+"""Times an image file to its verdict through `Station` and its service, for each given extractor.
 
 Usage: python -m benchmarks.verdicts.images IMAGE_DIRECTORY MODEL.onnx... [--thread-count N]
 IMAGE_DIRECTORY has the magnetic tiles; see tile_features.py. With --anomalib, and anomalib
@@ -6,6 +6,7 @@ installed, it instead times that library's default PatchCore on the same images.
 """
 
 import argparse
+import os
 import tempfile
 import time
 from pathlib import Path
@@ -27,30 +28,45 @@ def print_times(name, inspect_image, paths):
 
 
 def time_refbank(model_path, bank_paths, calibration_paths, timed_paths, thread_count):
+    from benchmarks.replicas.station_bank import PART_TYPE, run_service
+    from benchmarks.verdicts.service import ServiceCaller
     from refbank import Station
     from refbank.images.extractor import Extractor
     from refbank.testing import LocalCluster
 
     def inspect_image(path):
+        assert station.inspect_part(path).score is not None
+
+    def render_heat_map(path):
         assert station.inspect_part(path, include_heat_map=True).heat_map
 
-    extractor = Extractor.from_file(model_path, thread_count)
+    def post_image(path):
+        assert service.send_request("POST", "/v1/inspect", path.read_bytes())["score"] is not None
+
+    extractor, label = Extractor.from_file(model_path, thread_count), model_path.stem
     identity = {"extractor_id": extractor.extractor_id}
     with tempfile.TemporaryDirectory() as name, LocalCluster(Path(name, "cluster"), 1) as cluster:
         client = cluster.create_client()
-        client.create_part_type("tile", extractor.dimension, CAPACITY, **identity)
-        client.store_extractor("tile", model_path)
+        client.create_part_type(PART_TYPE, extractor.dimension, CAPACITY, **identity)
+        client.store_extractor(PART_TYPE, model_path)
         patches = np.stack([extractor.extract_patches(path) for path in bank_paths])
         client.wait_until_published(
-            client.submit_contribution("tile", patches, station_id="a", sequence=1, **identity)
+            client.submit_contribution(PART_TYPE, patches, station_id="a", sequence=1, **identity)
         )
-        options = {"scoring": "local", "thread_count": thread_count}
+        options, directory = {"scoring": "local", "thread_count": thread_count}, Path(name, "b")
         with Station(
-            client, "tile", station_id="b", state_directory=f"{name}/b", **options
+            client, PART_TYPE, station_id="b", state_directory=directory, **options
         ) as station:
             station.wait_until_ready()
             station.calibrate_threshold(calibration_paths, 0.05, allow_young_bank=True)
-            print_times(model_path.stem, inspect_image, timed_paths)
+            print_times(f"{label} alone", extractor.extract_patches, timed_paths)
+            print_times(f"{label}, Station", inspect_image, timed_paths)
+            print_times(f"{label}, with the heat map", render_heat_map, timed_paths)
+        settings = f"station_id = 'b'\nthread_count = {thread_count}"
+        with run_service(cluster, directory, settings, os.sched_getaffinity(0)) as address:
+            service = ServiceCaller(*address)
+            service.send_request("GET", "/v1/ready?timeout_seconds=600")
+            print_times(f"{label}, service (the CPU is the caller's)", post_image, timed_paths)
 
 
 def time_anomalib(timed_paths, thread_count):

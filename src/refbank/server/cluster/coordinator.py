@@ -205,9 +205,9 @@ class Coordinator:
         self.catalog.record_confirmation(started_at)
         if result.succeeded and random.random() < _TRIM_PROBABILITY:
             start_background_task(self._get_root().trim_log(), "trimming the catalog's log")
-        # After a failed condition, the changes are those of other nodes, which announce them.
-        own = [self.peers.member]
-        await self.announce_changes(position, recipients if result.succeeded else own)
+        if not result.succeeded:  # The changes are those of other nodes, which announce them.
+            recipients = [self.peers.member]
+        await self.announce_changes(position, recipients)
         return result
 
     async def trim_log(self) -> None:

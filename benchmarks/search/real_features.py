@@ -106,19 +106,30 @@ def list_faiss_settings(peer, row_count, dimension):
     ]
 
 
-def compare_with_faiss(peer, searcher, rows, parts, expected):
-    """Print the fastest setting that reaches each recall, alternating with `searcher`."""
+def build_faiss_index(factory, rows):
     import faiss
 
-    faiss.omp_set_num_threads(1)
-    factory, settings = list_faiss_settings(peer, *rows.shape)
-    index, start = faiss.index_factory(rows.shape[1], factory), time.process_time()
-    if peer == "hnsw":
+    index = faiss.index_factory(rows.shape[1], factory)
+    if factory.startswith("HNSW"):
         index.hnsw.efConstruction = 80
     index.train(np.ascontiguousarray(rows[:: max(1, len(rows) // TRAINING_ROW_COUNT)]))
     for first in range(0, len(rows), 100_000):
         index.add(rows[first : first + 100_000])
-    build_seconds, trials = time.process_time() - start, []
+    return index
+
+
+def compare_with_faiss(peer, searcher, rows, parts, expected, hnsw_path):
+    """Print the fastest setting that reaches each recall, alternating with `searcher`."""
+    import faiss
+
+    faiss.omp_set_num_threads(1)
+    (factory, settings), trials = list_faiss_settings(peer, *rows.shape), []
+    if peer == "hnsw" and hnsw_path and hnsw_path.exists():
+        index, build_milliseconds = faiss.read_index(str(hnsw_path)), np.nan
+    else:
+        index, build_milliseconds = measure_call(build_faiss_index, factory, rows)
+        if peer == "hnsw" and hnsw_path:
+            faiss.write_index(index, str(hnsw_path))
     if peer == "flat":
         parts, expected = (a[:: len(a) // FLAT_PART_COUNT + 1] for a in (parts, expected))
     for setting in settings:
@@ -139,7 +150,7 @@ def compare_with_faiss(peer, searcher, rows, parts, expected):
     for ratio, duration, recall, setting in sorted(best):
         print(
             f"| Faiss `{factory}` {setting}, recall {recall:.2%} | {duration:,.0f} | {ratio:.2f} "
-            f"| | | {build_seconds:.0f} | |",
+            f"| | | {build_milliseconds / 1000:.0f} | |",
             flush=True,
         )
 
@@ -173,7 +184,7 @@ def run_benchmark(options):
         searcher.close()
     rows = np.load(options.directory / "bank.npy", mmap_mode="r")
     for peer in options.peers:
-        compare_with_faiss(peer, searchers[0], rows, parts, expected)
+        compare_with_faiss(peer, searchers[0], rows, parts, expected, options.hnsw_path)
     searchers[0].close()
 
 
@@ -182,6 +193,7 @@ if __name__ == "__main__":
     parser.add_argument("directory", type=Path)
     parser.add_argument("--baseline", help="a Python in which an earlier release is installed")
     parser.add_argument("--peers", nargs="*", choices=PEERS, default=PEERS)
+    parser.add_argument("--hnsw-path", type=Path, help="keeps that index, whose build is slow")
     parser.add_argument("--first-part", type=int, default=0)
     parser.add_argument("--part-stride", type=int, default=3)
     parser.add_argument("--round-count", type=int, default=3)

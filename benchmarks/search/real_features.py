@@ -112,6 +112,8 @@ def build_faiss_index(factory, rows):
     index = faiss.index_factory(rows.shape[1], factory)
     if factory.startswith("HNSW"):
         index.hnsw.efConstruction = 80
+        index.add(rows)  # One call inserts the rows in a random order.
+        return index
     index.train(np.ascontiguousarray(rows[:: max(1, len(rows) // TRAINING_ROW_COUNT)]))
     for first in range(0, len(rows), 100_000):
         index.add(rows[first : first + 100_000])

@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
 from refbank.errors import InvalidInputError
+from refbank.replication.residency import estimate_row_bytes
 from refbank.search import (
     Cancellation,
     ExactIndex,
@@ -25,6 +26,8 @@ from refbank.search.cpu.format.segment import encode_segment
 from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.indexing import clustering
 from refbank.search.cpu.indexing.anchor_training import train_anchors
+from refbank.search.cpu.indexing.grouping import order_by_balanced_kmeans
+from refbank.search.cpu.indexing.ordering import choose_round_count
 from refbank.search.cpu.query import query
 from refbank.search.cpu.query.workspace import CHUNK_SLOTS, collect_counters
 from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
@@ -194,6 +197,24 @@ def test_narrow_rows_get_a_basis_of_full_rank_and_anchors():
     arrays = train_with_anchors(sample_features(np.random.default_rng(5), 5000, 100)).get_arrays()
     assert "anchors" in arrays
     assert len(arrays["nibbles"]) == 0
+
+
+@pytest.mark.parametrize("dimension", [400, 1536])
+def test_size_estimate_covers_the_row_copies(dimension):
+    rows = sample_features(np.random.default_rng(6), 16_384, dimension)
+    index = build_with_anchors(rows, 240, 2.0)
+    assert 0.95 < index.count_bytes() / len(rows) / estimate_row_bytes("rows", dimension) <= 1
+
+
+def test_larger_banks_get_more_compact_half_leaves():
+    rows = sample_features(np.random.default_rng(7), 16_384, PLANE_AXES)
+    sketches, spreads = np.clip(np.rint(30 * rows), -127, 127).astype(np.int8), []
+    for row_count in 1000, 10**6:
+        round_count = choose_round_count(row_count, np.inf)
+        order = order_by_balanced_kmeans(sketches, np.arange(len(rows)), round_count, 1)
+        assert_array_equal(np.sort(order), np.arange(len(rows)))
+        spreads.append(sketches[order].reshape(-1, 32, PLANE_AXES).var(axis=1).sum())
+    assert spreads[1] < spreads[0]
 
 
 def test_modes_and_excluded_rows(bank, search_by_brute_force):

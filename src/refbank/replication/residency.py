@@ -11,6 +11,8 @@ from refbank.search import Residency
 RANKS: dict[Residency, int] = {"codes": 0, "quantized": 1, "rows": 2}
 # Upper estimates of an index's size, in bytes for each value of its rows.
 BYTES_PER_VALUE: dict[Residency, float] = {"codes": 1.3, "quantized": 2.3, "rows": 5.2}
+# Wider rows can have an int8 copy and 4-bit codes, both padded, besides the codes of 256 axes.
+_MAX_UNCOPIED_DIMENSION, _COPIED_BYTES_PER_VALUE, _AXIS_BYTES = 384, 1.5, 384
 
 # Both margins keep a bank from changing its residency back and forth.
 _PROMOTION_MARGIN = 1.1
@@ -18,6 +20,13 @@ _INCUMBENT_ADVANTAGE = 1.5
 # Left to the other programs of the machine, and to an update's temporary arrays.
 _RESERVE_SHARE, _MAX_RESERVE_BYTES = 0.15, 2 * 2**30
 _SLOW_SEARCH_SECONDS, _RECENT_SEARCH_COUNT = 0.05, 20  # half of a part's latency budget
+
+
+def estimate_row_bytes(residency: Residency, dimension: int) -> float:
+    """Return an upper estimate of an index's size for each row, before it is loaded."""
+    if residency == "rows" and dimension > _MAX_UNCOPIED_DIMENSION:
+        return 4 * dimension + _COPIED_BYTES_PER_VALUE * -(-dimension // 128) * 128 + _AXIS_BYTES
+    return BYTES_PER_VALUE[residency] * dimension
 
 
 @dataclass(frozen=True)

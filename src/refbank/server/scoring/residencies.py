@@ -8,10 +8,10 @@ from collections.abc import Collection, Mapping
 
 from refbank.errors import UnavailableError
 from refbank.replication.residency import (
-    BYTES_PER_VALUE,
     RANKS,
     BankMemory,
     compute_usable_bytes,
+    estimate_row_bytes,
     plan_residencies,
 )
 from refbank.search import Residency
@@ -49,13 +49,15 @@ class ResidencyManager:
         """Shards that are not loaded yet are estimated."""
         part_type, head = self._catalog.part_types[name], self._catalog.heads[name]
         loaded = replica.current.shards if replica and replica.current else {}
-        value_count = head.row_count * part_type.dimension / part_type.shard_count
+        row_count = head.row_count / part_type.shard_count
         byte_counts = {
             residency: sum(
-                loaded[shard].byte_counts[residency] if shard in loaded else size * value_count
+                loaded[shard].byte_counts[residency]
+                if shard in loaded
+                else row_count * estimate_row_bytes(residency, part_type.dimension)
                 for shard in shards
             )
-            for residency, size in BYTES_PER_VALUE.items()
+            for residency in RANKS
         }
         for shard in replica.list_unshared_shards() if replica else ():
             if all(shard is not other for other in loaded.values()):  # Only `stable` has its base.

@@ -46,10 +46,7 @@ SKETCH_AXES = 32  # A sketch is the mean of a vector's complete blocks of this m
 # In a partition with anchors, whose only cell has at least three stages, the first two stages of a
 # leaf have one scale. All that follows is derived at load time; see `leaf_planes.py`.
 PLANE_AXES = 2 * HEAD_AXES
-HALF_ROWS = LEAF_ROWS // 2
-# The integer scan tests a half leaf after each of these ranges of at most 24 axes.
-HEAD_STAGE_STARTS, HEAD_STAGE_ENDS = (0, 24, 40), (24, 40, PLANE_AXES)
-HEAD_STAGE_COUNT = len(HEAD_STAGE_ENDS)
+HALF_ROWS, QUARTER_ROWS = LEAF_ROWS // 2, LEAF_ROWS // 4
 MAX_ANCHOR_COUNT = 2048
 ANCHOR_CODE_OFFSET = 64
 COMBINED_ANCHORS, ANCHOR_WEIGHT_SUM = 4, 127
@@ -57,11 +54,10 @@ NORMAL_SCALE = 0.85  # Any positive value is valid, and this one prunes most on 
 REACH_FACTOR = np.float32(1 / (2 * NORMAL_SCALE))
 MAX_TAIL_CODE = 2**14
 NEAR_GROUP_COUNT = 8  # among whose leaves a patch seeks its seeds
-# A group has a block for its 32 half leaves: seven float32 vectors, the halves' centers as uint8
-# [PLANE_AXES / 4][half][4], the rows' factors as int16 [half][term, then the tail norm after each
-# head stage][row], and the table of supports as uint8 [anchor][half].
-BLOCK_HALVES = 2 * BOX_LANES
-HALF_FACTOR_BYTES = 2 * (1 + HEAD_STAGE_COUNT) * HALF_ROWS
+# A group has two blocks of 16 half leaves. A block is seven float32 vectors, the halves' centers as
+# uint8 [PLANE_AXES / 4][half][4], int16 [half][stage][row][term, tail norm], and the table of
+# supports as uint8 [anchor][half].
+BLOCK_HALVES = 16
 (
     SCALE_VECTOR,
     INVERSE_SCALE_VECTOR,
@@ -72,8 +68,8 @@ HALF_FACTOR_BYTES = 2 * (1 + HEAD_STAGE_COUNT) * HALF_ROWS
     CENTER_TERM_VECTOR,
 ) = range(0, 7 * BLOCK_HALVES, BLOCK_HALVES)
 BLOCK_CENTERS = 7 * 4 * BLOCK_HALVES
-BLOCK_FACTORS = BLOCK_CENTERS + BLOCK_HALVES * PLANE_AXES
-BLOCK_TABLE = BLOCK_FACTORS + BLOCK_HALVES * HALF_FACTOR_BYTES
+BLOCK_PAIRS = BLOCK_CENTERS + BLOCK_HALVES * PLANE_AXES
+BLOCK_TABLE = BLOCK_PAIRS + BLOCK_HALVES * 2 * HALF_ROWS * 4
 
 ANCHORS = StructType(
     "Anchors",

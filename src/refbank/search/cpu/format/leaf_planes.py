@@ -18,17 +18,14 @@ from refbank.search.cpu.format.anchors import compute_anchor_bias
 from refbank.search.cpu.format.layout import (
     ANCHOR_WEIGHT_SUM,
     BLOCK_CENTERS,
-    BLOCK_FACTORS,
     BLOCK_HALVES,
+    BLOCK_PAIRS,
     BLOCK_TABLE,
     CENTER_TERM_VECTOR,
     CODE_OFFSET,
     ERROR_VECTOR,
-    HALF_FACTOR_BYTES,
     HALF_ROWS,
     HEAD_AXES,
-    HEAD_STAGE_COUNT,
-    HEAD_STAGE_ENDS,
     INVERSE_SCALE_VECTOR,
     LEAF_PLANES,
     LEAF_ROWS,
@@ -90,7 +87,6 @@ from refbank.search.cpu.runtime.threads import map_in_threads
 TASK_GROUPS = 8  # about 3 ms of work
 _SIGN_BITS = np.uint32(CODE_OFFSET * 0x01010101)
 _MAX_TERM_CODE = 32767.0
-_IS_TAIL_AXIS = np.float32(np.arange(PLANE_AXES) >= np.c_[list(HEAD_STAGE_ENDS)])  # [stage][axis]
 
 DERIVE_TASK = StructType(
     "DeriveTask",
@@ -104,12 +100,11 @@ DERIVE_TASK = StructType(
     biases=CPointer(int32),
     center_products=CPointer(float32),
     supports=CPointer(float32),  # [anchor]
-    is_tail_axis=CPointer(float32),
 )
 
 
 def count_leaf_plane_bytes(group_count: int, anchor_count: int) -> int:
-    return group_count * (BLOCK_TABLE + BLOCK_HALVES * anchor_count)
+    return 2 * group_count * (BLOCK_TABLE + BLOCK_HALVES * anchor_count)
 
 
 def derive_leaf_planes(
@@ -135,7 +130,6 @@ def derive_leaf_planes(
                 biases=allocate_aligned(HALF_ROWS + 1, np.int32),
                 center_products=allocate_aligned(HALF_ROWS, np.float32),
                 supports=allocate_aligned(anchor_count, np.float32),
-                is_tail_axis=_IS_TAIL_AXIS,
             ).run_kernel(_derive_groups)
 
     map_in_threads(derive_groups, range(0, group_count, TASK_GROUPS), thread_count)
@@ -159,14 +153,9 @@ def _copy_codes(task: StructPointer, leaf_block: Pointer, first_lane: int, count
             for word in range(HEAD_AXES // 4):
                 target = (row * PLANE_AXES + stage * HEAD_AXES) // 4 + word
                 words[target] = source[word * LEAF_ROWS] ^ _SIGN_BITS
-    lows = highs = _load_codes(task, 0)
     for row in range(count):
-        values = _load_codes(task, row)
-        total += values
-        lows, highs = select_minimum(lows, values), select_maximum(highs, values)
-    # The scan needs each row's offset from the center to be in the int8 range.
-    center = select_maximum(round_lanes(total / np.float32(count)), highs - 127)
-    store_vector(task.codes + HALF_ROWS * PLANE_AXES, select_minimum(center, lows + 128))
+        total += _load_codes(task, row)
+    store_vector(task.codes + HALF_ROWS * PLANE_AXES, round_lanes(total / np.float32(count)))
 
 
 @compile_function
@@ -217,7 +206,7 @@ def _derive_table(task: StructPointer, block: Pointer, half: int, scale: np.floa
 
 
 @compile_function
-def _derive_factors(
+def _derive_pairs(
     task: StructPointer,
     block: Pointer,
     half: int,
@@ -232,19 +221,23 @@ def _derive_factors(
     least_term, max_tail = np.inf, 0.0
     for row in range(count):
         least_term = min(least_term, np.float64(terms[row]))
-    center = _load_codes(task, HALF_ROWS)
-    factors = cast_pointer(block + (BLOCK_FACTORS + half * HALF_FACTOR_BYTES), int16)
-    term_factor = 1 / (2 * scale * task.partition.anchors.scale_unit)
+    center = task.codes + (HALF_ROWS * PLANE_AXES + HEAD_AXES)
+    pairs = cast_pointer(block + BLOCK_PAIRS, int16) + half * 4 * HALF_ROWS
+    factor = 1 / (2 * scale * task.partition.anchors.scale_unit)
     for row in range(count):
-        offsets, last_tail = _load_codes(task, row) - center, tails[row] / scale
-        factors[row] = min((terms[row] - least_term) * term_factor, _MAX_TERM_CODE)
-        for stage in range(HEAD_STAGE_COUNT):
-            is_tail = load_vector(task.is_tail_axis + stage * PLANE_AXES, PLANE_AXES)
-            tail = np.sqrt(last_tail * last_tail + reduce_sum(offsets * offsets * is_tail))
-            max_tail = max(max_tail, tail)
-            factors[(1 + stage) * HALF_ROWS + row] = min(np.ceil(tail), MAX_TAIL_CODE)
+        codes = convert_to_float(
+            load_vector(task.codes + (row * PLANE_AXES + HEAD_AXES), HEAD_AXES)
+        )
+        offsets = codes - convert_to_float(load_vector(center, HEAD_AXES))
+        second_tail = tails[row] / scale
+        first_tail = np.sqrt(second_tail * second_tail + reduce_sum(offsets * offsets))
+        max_tail, term = max(max_tail, first_tail), (terms[row] - least_term) * factor
+        for stage, tail in enumerate((first_tail, second_tail)):
+            pair = pairs + 2 * (stage * HALF_ROWS + row)
+            pair[0] = -int64(term if term < _MAX_TERM_CODE else _MAX_TERM_CODE)
+            pair[1] = np.ceil(tail) if tail < MAX_TAIL_CODE else MAX_TAIL_CODE
     for row in range(count, HALF_ROWS):
-        factors[row] = _MAX_TERM_CODE
+        pairs[2 * row] = pairs[2 * (HALF_ROWS + row)] = -_MAX_TERM_CODE
     vectors, error = cast_pointer(block, np.float32) + half, np.float64(leaf.error)
     vectors[SCALE_VECTOR], vectors[INVERSE_SCALE_VECTOR] = scale, 1 / scale
     term = least_term - RELATIVE_MARGIN * abs(least_term) - ROUND_UP * error * error
@@ -260,15 +253,16 @@ def _derive_groups(argument: Any) -> None:
     chunk, block_bytes = segment.chunks[0], count_block_bytes(task.partition.anchors)
     for group in range(task.group_start, task.group_end):
         first_leaf, leaf_count = get_group_leaves(segment, chunk, group)
-        block = task.blocks + group * block_bytes
-        for half in range(2 * leaf_count):
-            index = first_leaf + (half >> 1)
+        for number in range(2 * leaf_count):
+            index = first_leaf + (number >> 1)
             leaf, leaf_block = segment.leaves[index], get_leaf_block(segment, chunk, cell, index)
             end = leaf[1].row_start if index + 1 < chunk.leaf_count else task.row_count
-            count = min(end - leaf.row_start - (half & 1) * HALF_ROWS, HALF_ROWS)
+            count = min(end - leaf.row_start - (number & 1) * HALF_ROWS, HALF_ROWS)
+            block = task.blocks + (2 * group + number // BLOCK_HALVES) * block_bytes
+            half = number % BLOCK_HALVES
             if count > 0:
                 _copy_codes(task, leaf_block, (half & 1) * HALF_ROWS, count)
                 _derive_table(task, block, half, leaf.scale_0)
-                _derive_factors(task, block, half, leaf, leaf_block, count)
+                _derive_pairs(task, block, half, leaf, leaf_block, count)
             else:
                 cast_pointer(block, np.float32)[TABLE_BASE_VECTOR + half] = -np.inf

@@ -33,11 +33,7 @@ from refbank.search.cpu.query.boxes import (
     scan_chunk,
     seed_slots,
 )
-from refbank.search.cpu.query.plane_slots import (
-    choose_head_scale,
-    combine_anchors,
-    encode_head_stages,
-)
+from refbank.search.cpu.query.plane_slots import choose_head_scale, combine_anchors, encode_pairs
 from refbank.search.cpu.query.reach import update_box_limit, update_reach
 from refbank.search.cpu.query.refinement import encode_offset
 from refbank.search.cpu.query.rounds import HOME_ROUND, LAST_ROUND, NEAREST_ROUND
@@ -141,7 +137,7 @@ def _add_slot(
     slot.error = (compute_norm_bound(squared_error) + row.error) * ROUND_UP
     update_reach(workspace, cell, slot_index)
     if anchors.count:
-        encode_head_stages(workspace, cell, slot_index, divisor)
+        encode_pairs(workspace, cell, slot_index, divisor)
     slot.has_offset_codes, slot.seed_row = False, -1
     return True
 

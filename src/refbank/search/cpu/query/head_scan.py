@@ -1,123 +1,180 @@
-"""Scans the groups of a cell with anchors. `head_stages.py` has the inner loops."""
+"""Scans the groups of a cell with anchors, block by block. `head_stages.py` has the inner loops.
+
+Each step runs for all of a block's leaves before the next starts, so no loop waits for its list.
+"""
 
 from __future__ import annotations
 
 from typing import NamedTuple
 
-from numba import int16, int64, uint16
+from numba import int8, int32, int64, uint16
 
 from refbank.search.cpu.format.layout import (
-    BLOCK_CENTERS,
-    BLOCK_FACTORS,
     BLOCK_HALVES,
+    BLOCK_PAIRS,
     BLOCK_TABLE,
-    BOX_LANES,
     COMBINED_ANCHORS,
     GROUP_ROWS,
-    HALF_FACTOR_BYTES,
     HALF_ROWS,
     HEAD_AXES,
-    HEAD_STAGE_COUNT,
-    HEAD_STAGE_ENDS,
-    HEAD_STAGE_STARTS,
-    LEAF_VECTOR_BYTES,
+    LEAF_ROWS,
     PLANE_AXES,
+    QUARTER_ROWS,
     count_block_bytes,
     get_group_leaves,
     get_leaf_block,
-    get_stage_offset,
+    get_stage_axes,
 )
 from refbank.search.cpu.query.head_stages import (
-    TILE,
-    get_axis_offset,
-    get_entry_codes,
+    ENTRY_SCALE,
+    FIRST_CODES,
+    HIGH_MASKS,
+    LINE_BYTES,
+    LOW_MASKS,
+    SECOND_CODES,
     scan_first_stage,
     scan_second_stage,
-    scan_third_stage,
     test_planes,
 )
-from refbank.search.cpu.query.later_stages import scan_later_stages, select_survivors
+from refbank.search.cpu.query.later_stages import scan_later_stages
 from refbank.search.cpu.query.refinement import refine_candidates
+from refbank.search.cpu.query.tile_stage import scan_with_tiles
 from refbank.search.cpu.query.workspace import (
     CANDIDATE_THRESHOLD,
     CHUNK_SLOTS,
     LIST_ENTRIES,
-    MAX_STAGE_LAG,
+    SAVED_ENTRIES,
     SLOT_STAGE_BYTES,
-    SUMS_ENTRIES,
     get_head_codes,
-    get_head_stages,
+    get_head_pairs,
     get_plane_slot,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
 from refbank.search.cpu.runtime.compiler import compile_function, compile_in_caller, compile_inline
 from refbank.search.cpu.runtime.head_products import (
-    STAGE_TILE,
+    FIRST_TILE,
+    PREFETCH_PAIR_BYTES,
     fill_padding,
-    prefetch_lines,
+    prefetch_line,
     select_entries,
 )
-from refbank.search.cpu.runtime.simd import count_bits, find_first_bit, prefetch_bytes
+from refbank.search.cpu.runtime.simd import (
+    count_bits,
+    find_first_bit,
+    prefetch_bytes,
+)
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
+from refbank.search.cpu.runtime.tiles import HAS_TILES, configure_tiles, release_tiles
 
+BLOCK_LEAVES = BLOCK_HALVES // 2
 # A slot with candidates in more of the rows, such as one of noise, leaves this scan for `scan.py`,
 # which refines whole leaves at once.
 MAX_CANDIDATE_SHARE, MIN_DENSE_CANDIDATES = 1 / 4, 512
 MAX_SPARSE_VISITORS = 32  # Fewer may leave most halves of a block without a visitor.
-MIN_DENSE_VISITS = 1000  # in a group, after which all of the next one is prefetched
-_WIDTHS = tuple(end - start for start, end in zip(HEAD_STAGE_STARTS, HEAD_STAGE_ENDS, strict=True))
+# After a block with so many pairs of a half and a visitor, all of the next one is prefetched. Or
+# else its first stage is, after a block with so many visited halves.
+MIN_DENSE_VISITS, MIN_DENSE_HALVES = 400, 12
+THIRD_STAGE = SECOND_CODES + LEAF_ROWS * HEAD_AXES  # from the start of a leaf
+_QUARTER_LISTS = BLOCK_HALVES + 1  # the index of the first in `list_starts` and `list_counts`
 
 
-class Group(NamedTuple):
-    block: Pointer
+class Block(NamedTuple):
+    pairs: Pointer
     leaves: Pointer
     leaf_bytes: int
     first_leaf: int
-    half_count: int
-    cached_half_count: int  # The previous group's loops have prefetched so many.
+    is_cached: bool  # The previous block's loops have prefetched its leaves.
 
 
 @compile_inline
-def _prefetch_stage(group: Group, half: StructPointer, stage: int) -> None:
-    """Prefetch what an integer stage reads of a half, or else what the later stages read."""
-    if half.number < group.cached_half_count or half.count == 0:
-        return
-    start, end = get_stage_offset(2, PLANE_AXES), min(group.leaf_bytes, get_stage_offset(3, 128))
-    if stage < HEAD_STAGE_COUNT:
-        start = get_axis_offset(HEAD_STAGE_STARTS[stage])
-        end = get_axis_offset(HEAD_STAGE_ENDS[stage] - 4) + LEAF_VECTOR_BYTES
-        prefetch_lines(half.factors + stage * HALF_ROWS, 1)
-    else:
-        prefetch_lines(half.rows, 1)
-    for offset in range(start, end, LEAF_VECTOR_BYTES):
-        prefetch_lines(half.rows + offset, 1)
+def _get_rows(block: Block, quarter: int) -> Pointer:
+    """Return the start of a leaf, advanced to the lanes of `quarter`."""
+    return block.leaves + ((quarter >> 2) * block.leaf_bytes + (quarter & 3) * 4 * QUARTER_ROWS)
 
 
 @compile_inline
-def _list_halves(scan: StructPointer, group: Group, visitor_count: int) -> tuple[int, int]:
-    """Write the halves that have visitors. Return their number, and their total of visitors."""
-    visitors, masks = scan.visitors, scan.half_masks
-    pending, half_count, visit_count, start = (1 << group.half_count) - 1, 0, 0, 0
+def _get_pairs(block: Block, quarter: int, stage: int) -> Pointer:
+    return block.pairs + (((quarter & -2) + stage) * HALF_ROWS + (quarter & 1) * QUARTER_ROWS)
+
+
+@compile_inline
+def _prefetch_stage(block: Block, quarter: int, stage: int) -> None:
+    codes = _get_rows(block, quarter) + (SECOND_CODES if stage else FIRST_CODES)
+    prefetch_line(_get_pairs(block, quarter, stage))
+    for line in range(HEAD_AXES // 4):
+        prefetch_line(codes + line * LINE_BYTES)
+
+
+@compile_inline
+def _preload_stage(block: Block, quarter: int, stage: int, byte_count: int) -> None:
+    """Prefetch into the L1 cache, so that the stage's loop need not wait for the L2 cache."""
+    codes = _get_rows(block, quarter) + (SECOND_CODES if stage else FIRST_CODES)
+    prefetch_bytes(_get_pairs(block, quarter, stage), byte_count)
+    for line in range(HEAD_AXES // 4):
+        prefetch_bytes(codes + line * LINE_BYTES, byte_count)
+
+
+@compile_inline
+def _spread_prefetch(scan: StructPointer, byte_count: int, iteration_count: int) -> None:
+    """Make `iteration_count` iterations of the next loops prefetch `byte_count` bytes."""
+    step = byte_count // iteration_count + PREFETCH_PAIR_BYTES
+    scan.prefetch_step = step & -PREFETCH_PAIR_BYTES
+
+
+@compile_inline
+def _prefetch_supports(scan: StructPointer, visitor_count: int) -> None:
+    """Prefetch of the next block's table only the rows that the current visitors would read."""
+    table, scan.prefetched_bytes = scan.upcoming_block + BLOCK_TABLE, scan.block_bytes
+    for index in range(visitor_count):
+        slot = get_plane_slot(scan.codes + ENTRY_SCALE * int64(scan.visitors[index]))
+        for step in range(COMBINED_ANCHORS):
+            prefetch_line(table + cast_pointer(slot, uint16)[step])
+
+
+@compile_inline
+def _list_halves(
+    scan: StructPointer, block: Block, half_count: int, visitor_count: int
+) -> tuple[int, int]:
+    """Write each half's list of visitors. Return the mask of the nonempty ones, and their total."""
+    visitors, masks, lists = scan.visitors, scan.half_masks, scan.first_lists
+    pending, halves, start, total = (1 << half_count) - 1, 0, 0, 0
     if visitor_count <= MAX_SPARSE_VISITORS:
         union = 0
         for index in range(visitor_count):
-            union |= int64(masks[index]) | int64(masks[LIST_ENTRIES + index]) << 16
+            union |= int64(masks[index])
         pending &= union
     while pending:
-        number, half = find_first_bit(pending), scan.halves[half_count]
+        half = find_first_bit(pending)
         pending &= pending - 1
-        half.number, half.visitors = number, scan.lists + start
-        half.rows = group.leaves + ((number >> 1) * group.leaf_bytes + (number & 1) * 4 * HALF_ROWS)
-        half.center = group.block + (BLOCK_CENTERS + 4 * number)
-        half.factors = cast_pointer(
-            group.block + (BLOCK_FACTORS + number * HALF_FACTOR_BYTES), int16
-        )
-        half_masks, bit = masks + (number >> 4) * LIST_ENTRIES, 1 << (number & 15)
-        count = select_entries((half.visitors,), (visitors,), half_masks, bit, visitor_count)
-        fill_padding(half.visitors + count, 0)
-        half.count, start = count, (start + count + 63) & -32
-        half_count, visit_count = half_count + (count > 0), visit_count + count
-    return half_count, visit_count
+        count = select_entries(lists + start, visitors, masks, 1 << half, visitor_count)
+        fill_padding(lists + (start + count), visitors[0])
+        scan.list_starts[half], scan.list_counts[half] = start, count
+        start, halves = (start + count + 63) & -32, halves | int64(count > 0) << half
+        total += count
+        if not block.is_cached and count:
+            _prefetch_stage(block, 2 * half, 0)
+            _prefetch_stage(block, 2 * half + 1, 0)
+    return halves, total
+
+
+@compile_inline
+def _list_quarters(scan: StructPointer, block: Block, halves: int) -> int:
+    """Like `_list_halves`, for the visitors that passed the first stage of `halves`."""
+    lists, quarters, start = scan.second_lists, 0, 0
+    while halves:
+        half = find_first_bit(halves)
+        halves &= halves - 1
+        visitors, visitor_count = scan.first_lists + scan.list_starts[half], scan.list_counts[half]
+        for side in range(2):
+            quarter, masks = 2 * half + side, visitors + (HIGH_MASKS if side else LOW_MASKS)
+            count = select_entries(lists + start, visitors, masks, 0xFFFF, visitor_count)
+            fill_padding(lists + (start + count), visitors[0])
+            scan.list_starts[_QUARTER_LISTS + quarter] = start
+            scan.list_counts[_QUARTER_LISTS + quarter] = count
+            start, quarters = (start + count + 63) & -32, quarters | int64(count > 0) << quarter
+            if not block.is_cached and count:
+                _prefetch_stage(block, quarter, 1)
+    return quarters
 
 
 @compile_in_caller
@@ -129,75 +186,98 @@ def _refine_candidates(
     scan.candidate_count = 0
 
 
-@compile_inline
-def _get_half(scan: StructPointer, index: int, half_count: int) -> StructPointer:
-    """Return a half without visitors if `index` is out of range."""
-    return scan.halves[index if 0 <= index < half_count else BLOCK_HALVES]
-
-
 @compile_in_caller
-def _scan_halves(
+def _scan_quarters(
     search: StructPointer,
     partition: StructPointer,
     segment: StructPointer,
-    group: Group,
+    block: Block,
+    quarters: int,
+) -> None:
+    """A quarter's later stages follow the next one's second stage, which uses other buffers."""
+    workspace, cell, scan = search.workspace, partition.cells[0], search.workspace.head_scan
+    starts, counts = scan.list_starts + _QUARTER_LISTS, scan.list_counts + _QUARTER_LISTS
+    masks, previous_masks = scan.second_masks, scan.second_masks + LIST_ENTRIES
+    saved, previous_saved = scan.saved, scan.saved + SAVED_ENTRIES * QUARTER_ROWS
+    previous = int64(-1)
+    while quarters or previous >= 0:
+        quarter = find_first_bit(quarters) if quarters else int64(-1)
+        if quarters:
+            quarters &= quarters - 1
+            rows, count = _get_rows(block, quarter), counts[quarter]
+            if quarters:
+                _preload_stage(block, find_first_bit(quarters), 0, 64)
+                _preload_stage(block, find_first_bit(quarters), 1, 64)
+            prefetch_bytes(rows, 1)
+            for line in range(1 + get_stage_axes(cell, 2)[1] // 4):
+                prefetch_bytes(rows + (THIRD_STAGE + line * LINE_BYTES), 1)
+            visitors, pairs = scan.second_lists + starts[quarter], _get_pairs(block, quarter, 1)
+            scan_second_stage(scan, rows, pairs, quarter >> 1, visitors, count, masks, saved)
+            workspace.counters.multiplications += count * QUARTER_ROWS * PLANE_AXES
+            workspace.counters.second_scans += count
+        if previous >= 0:
+            visitors, count = scan.second_lists + starts[previous], counts[previous]
+            passed = select_entries(scan.positions, scan.numbers, previous_masks, 0xFFFF, count)
+            if passed:
+                leaf, lane = block.first_leaf + (previous >> 2), (previous & 3) * QUARTER_ROWS
+                scan_later_stages(
+                    workspace, segment, cell, leaf, lane, visitors, previous_saved, passed, count
+                )
+                if scan.candidate_count >= CANDIDATE_THRESHOLD:
+                    _refine_candidates(search, partition, segment)
+        previous, masks, previous_masks = quarter, previous_masks, masks
+        saved, previous_saved = previous_saved, saved
+
+
+@compile_in_caller
+def _scan_block(
+    search: StructPointer,
+    partition: StructPointer,
+    segment: StructPointer,
+    header: Pointer,
+    block: Block,
     half_count: int,
     visitor_count: int,
 ) -> None:
-    """Each stage works on a half that is `lag` behind the previous stage's.
-
-    No loop then waits for its list of visitors, nor for the lines that only survivors need.
-    """
-    workspace, lag = search.workspace, 1
-    scan, counters, stride = workspace.head_scan, workspace.counters, (visitor_count + 63) & -32
-    if group.cached_half_count < group.half_count:
-        lag = min((SUMS_ENTRIES // stride - 1) // HEAD_STAGE_COUNT, MAX_STAGE_LAG)
-    counters.code_bytes += half_count * group.leaf_bytes // 2
-    start = 0
-    for step in range(-lag, half_count + HEAD_STAGE_COUNT * lag):
-        _prefetch_stage(group, _get_half(scan, step + lag, half_count), 0)
-        half = _get_half(scan, step, half_count)
-        if half.count:
-            half.positions, half.masks = scan.positions + start, scan.masks + start
-            half.sums = scan.sums + start * HALF_ROWS
-            start = 0 if start == HEAD_STAGE_COUNT * lag * stride else start + stride
-            counters.first_scans += half.count
-            scan_first_stage(scan, half)
-        half = _get_half(scan, step - lag, half_count)
-        if half.count:
-            counters.second_scans += half.count
-            scan_second_stage(scan, half)
-        half = _get_half(scan, step - 2 * lag, half_count)
-        if half.count:
-            counters.third_scans += half.count
-            scan_third_stage(scan, half)
-        half = _get_half(scan, step - 3 * lag, half_count)
-        if half.count:
-            counters.later_scans += half.count
-            scan_later_stages(
-                workspace, segment, partition, group.first_leaf + (half.number >> 1), half
-            )
-            if scan.candidate_count >= CANDIDATE_THRESHOLD:
-                _refine_candidates(search, partition, segment)
-        for stage in range(HEAD_STAGE_COUNT):
-            half = _get_half(scan, step - stage * lag, half_count)
-            if half.count:
-                counters.multiplications += half.count * HALF_ROWS * _WIDTHS[stage]
-                select_survivors(scan, half)
-                _prefetch_stage(group, half, stage + 1)
-
-
-@compile_inline
-def _spread_prefetch(prefetch: StructPointer, byte_count: int, iteration_count: int) -> None:
-    prefetch.step = (byte_count // (iteration_count + 1) + 128) & -128
-
-
-@compile_inline
-def _prefetch_supports(scan: StructPointer, block: Pointer, visitor_count: int) -> None:
-    for index in range(visitor_count):
-        slot = get_plane_slot(get_entry_codes(int64(scan.visitors[index]), scan.codes))
-        for step in range(COMBINED_ANCHORS):
-            prefetch_bytes(block + (BLOCK_TABLE + cast_pointer(slot, uint16)[step]), 1)
+    scan, counters = search.workspace.head_scan, search.workspace.counters
+    uses_tiles = HAS_TILES and visitor_count >= search.min_tile_visitors
+    if visitor_count <= MAX_SPARSE_VISITORS:
+        _prefetch_supports(scan, visitor_count)
+    _spread_prefetch(scan, scan.block_bytes, visitor_count // 3 + 1)
+    test_planes(scan, header, visitor_count, not uses_tiles)
+    counters.multiplications += visitor_count * BLOCK_HALVES * PLANE_AXES
+    counters.plane_tests += visitor_count
+    halves, visit_count = _list_halves(scan, block, half_count, visitor_count)
+    is_sparse, pending = visit_count < MIN_DENSE_VISITS, halves
+    scan.upcoming_bytes = 0 if is_sparse else BLOCK_LEAVES * block.leaf_bytes
+    _spread_prefetch(scan, scan.upcoming_bytes, visit_count // FIRST_TILE + BLOCK_LEAVES)
+    if HAS_TILES and uses_tiles:
+        scan_with_tiles(scan, block.leaves, block.leaf_bytes, block.pairs, halves)
+    prefetches_heads = is_sparse and count_bits(halves) >= MIN_DENSE_HALVES
+    upcoming = Block(
+        cast_pointer(scan.upcoming_block + BLOCK_PAIRS, int32),
+        scan.upcoming_leaves,
+        block.leaf_bytes,
+        scan.upcoming_leaf,
+        block.is_cached,
+    )
+    while pending:
+        half = find_first_bit(pending)
+        pending &= pending - 1
+        if prefetches_heads:
+            _prefetch_stage(upcoming, 2 * half, 0)
+            _prefetch_stage(upcoming, 2 * half + 1, 0)
+        visitors, count = scan.first_lists + scan.list_starts[half], scan.list_counts[half]
+        if not uses_tiles:
+            if pending:
+                _preload_stage(block, 2 * find_first_bit(pending), 0, 128)
+            rows, pairs = _get_rows(block, 2 * half), _get_pairs(block, 2 * half, 0)
+            scan_first_stage(scan, rows, pairs, half, visitors, count)
+        counters.multiplications += count * HALF_ROWS * (PLANE_AXES if uses_tiles else HEAD_AXES)
+        counters.first_scans += count
+        counters.code_bytes += block.leaf_bytes // 2
+    quarters = _list_quarters(scan, block, halves)
+    _scan_quarters(search, partition, segment, block, quarters)
 
 
 @compile_inline
@@ -218,9 +298,9 @@ def _select_visitors(workspace: StructPointer, lane: int, first_slot: int, count
     scan, record_bytes = workspace.head_scan, SLOT_STAGE_BYTES + HEAD_AXES
     scan.first_slot, scan.records = first_slot, workspace.slot_stages + first_slot * record_bytes
     scan.codes = get_head_codes(workspace, first_slot)
-    scan.stages = get_head_stages(workspace, first_slot)
+    scan.pairs = cast_pointer(get_head_pairs(workspace, first_slot), int8)
     masks = scan.group_masks + first_slot
-    count = select_entries((scan.visitors,), (scan.entries,), masks, 1 << lane, count)
+    count = select_entries(scan.visitors, scan.entries, masks, 1 << lane, count)
     fill_padding(scan.visitors + count, scan.visitors[0])
     return count
 
@@ -239,53 +319,40 @@ def scan_heads(
     scan, blocks = workspace.head_scan, segment.leaf_planes.target.blocks
     groups &= _take_eligible_slots(workspace, slot_count)
     max_count = max(MAX_CANDIDATE_SHARE * GROUP_ROWS * count_bits(groups), MIN_DENSE_CANDIDATES)
-    block_bytes, scan.candidate_count = count_block_bytes(partition.anchors), 0
-    leaf_bytes, leaves_bytes = int64(cell.leaf_bytes), int64(BOX_LANES * cell.leaf_bytes)
-    block_prefetch, leaf_prefetch = scan.block_prefetch, scan.leaf_prefetch
+    scan.block_bytes, scan.candidate_count = count_block_bytes(partition.anchors), 0
+    leaves_bytes = BLOCK_LEAVES * cell.leaf_bytes
     chunk_count = (slot_count + CHUNK_SLOTS - 1) // CHUNK_SLOTS
     chunk_size = ((slot_count + chunk_count - 1) // chunk_count + 31) & -32
+    uses_tiles = HAS_TILES and slot_count >= search.min_tile_visitors
+    if uses_tiles:
+        configure_tiles(scan.tile_configuration)
     while groups and not poll_cancellation(search):
         lane = find_first_bit(groups)
         groups &= groups - 1
         first_leaf, leaf_count = get_group_leaves(segment, chunk, first_group + lane)
-        block, cached_count = blocks + (first_group + lane) * block_bytes, 0
-        if scan.upcoming_leaf == first_leaf:
-            cached_count = 2 * ((leaves_bytes - leaf_prefetch.byte_count) // leaf_bytes)
-        leaves = get_leaf_block(segment, chunk, cell, first_leaf)
-        group = Group(block, leaves, leaf_bytes, first_leaf, 2 * leaf_count, cached_count)
-        upcoming_group = min(
-            first_group + min(find_first_bit(groups), BOX_LANES), chunk.group_count - 1
-        )
-        scan.upcoming_leaf, upcoming_block = (
-            segment.group_leaves[upcoming_group],
-            blocks + upcoming_group * block_bytes,
-        )
-        prefetch_lines(upcoming_block, BLOCK_FACTORS)
-        prefetch_lines(segment.leaves[scan.upcoming_leaf], 512)
-        prefetch_lines(segment.live_masks + scan.upcoming_leaf, 128)
-        block_prefetch.cursor = upcoming_block + BLOCK_FACTORS
-        block_prefetch.byte_count = block_bytes - BLOCK_FACTORS
-        leaf_prefetch.cursor = get_leaf_block(segment, chunk, cell, scan.upcoming_leaf)
-        leaf_prefetch.byte_count = leaves_bytes
-        for first_slot in range(0, slot_count, chunk_size):
-            count = _select_visitors(
-                workspace, lane, first_slot, min(chunk_size, slot_count - first_slot)
+        for leaf in range(first_leaf, first_leaf + leaf_count, BLOCK_LEAVES):
+            header = blocks + (2 * (first_group + lane) + (leaf > first_leaf)) * scan.block_bytes
+            leaves = get_leaf_block(segment, chunk, cell, leaf)
+            is_cached = scan.upcoming_leaf == leaf and scan.prefetched_leaf_bytes >= leaves_bytes
+            pairs = cast_pointer(header + BLOCK_PAIRS, int32)
+            block = Block(pairs, leaves, int64(cell.leaf_bytes), leaf, is_cached)
+            scan.upcoming_leaf, scan.upcoming_leaves = (
+                leaf + BLOCK_LEAVES,
+                leaves + leaves_bytes,
             )
-            if count == 0:
-                continue
-            block_prefetch.step = leaf_prefetch.step = 0
-            if count > MAX_SPARSE_VISITORS:
-                _spread_prefetch(block_prefetch, block_bytes, chunk_count * count // TILE)
-            else:
-                _prefetch_supports(scan, upcoming_block, count)
-            test_planes(scan, block, count)
-            workspace.counters.multiplications += count * BLOCK_HALVES * PLANE_AXES
-            workspace.counters.plane_tests += count
-            half_count, visit_count = _list_halves(scan, group, count)
-            if chunk_count * visit_count > MIN_DENSE_VISITS:
-                iteration_count = chunk_count * (visit_count * 4 // 3 // STAGE_TILE + half_count)
-                _spread_prefetch(leaf_prefetch, leaves_bytes, iteration_count)
-            _scan_halves(search, partition, segment, group, half_count, count)
+            scan.upcoming_block, scan.prefetched_leaf_bytes = header + scan.block_bytes, 0
+            scan.prefetched_bytes = BLOCK_PAIRS
+            prefetch_bytes(scan.upcoming_block, BLOCK_PAIRS)
+            prefetch_bytes(segment.leaves[leaf], 256)
+            prefetch_bytes(segment.live_masks + leaf, 1)
+            half_count = 2 * min(first_leaf + leaf_count - leaf, BLOCK_LEAVES)
+            for first_slot in range(0, slot_count, chunk_size):
+                size = min(chunk_size, slot_count - first_slot)
+                count = _select_visitors(workspace, lane, first_slot, size)
+                if count:
+                    _scan_block(search, partition, segment, header, block, half_count, count)
+    if uses_tiles:
+        release_tiles(scan.tile_configuration)
     _refine_candidates(search, partition, segment)
     for index in range(slot_count):
         if scan.candidate_counts[index] > max_count:

@@ -1,7 +1,7 @@
-"""The innermost loops of the integer scan: leaf planes, then the first 64 axes in stages.
+"""The innermost loops of the integer scan: leaf planes, then the first 32 and 64 axes.
 
-Each runs over a list of visitors, and writes a mask for each. An entry is `ENTRY_SCALE` times a
-slot's number within a chunk of slots, and a position is as many times an index into a list.
+Each runs over a list of visitors, and writes a mask for each. An entry is 8 times a slot's number
+within a chunk of slots.
 """
 
 from __future__ import annotations
@@ -9,22 +9,18 @@ from __future__ import annotations
 from typing import NamedTuple
 
 import numpy as np
-from numba import int8, int32, uint16
+from numba import int32, uint16
 
 from refbank.search.cpu.format.layout import (
     BLOCK_CENTERS,
     BLOCK_HALVES,
     BLOCK_TABLE,
     ERROR_VECTOR,
-    HALF_ROWS,
     HEAD_AXES,
-    HEAD_STAGE_COUNT,
-    HEAD_STAGE_ENDS,
-    HEAD_STAGE_STARTS,
     INVERSE_SCALE_VECTOR,
     LEAF_ROWS,
     LEAF_VECTOR_BYTES,
-    PLANE_AXES,
+    QUARTER_ROWS,
     REACH_FACTOR,
     SCALE_VECTOR,
     TABLE_BASE_VECTOR,
@@ -32,212 +28,262 @@ from refbank.search.cpu.format.layout import (
     TERM_VECTOR,
 )
 from refbank.search.cpu.query.workspace import (
-    ENTRY_SCALE,
+    CHUNK_SLOTS,
     HEAD_SECTION_BYTES,
     HEAD_SLOT_BYTES,
-    HEAD_STAGE,
-    HEAD_STAGE_BYTES,
+    LANE_OFFSETS,
     LIST_ENTRIES,
     SLOT_STAGE,
-    SLOT_STAGE_BYTES,
     get_plane_slot,
 )
-from refbank.search.cpu.runtime.compiler import Kernel, compile_function, compile_inline
+from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import (
-    HAS_NARROW_SUMS,
-    STAGE_TILE,
+    FIRST_TILE,
+    PREFETCH_PAIR_BYTES,
+    TILE,
     add_integers,
     add_pair_products,
-    add_stage_products,
     broadcast_integer,
     combine_table_rows,
     fill_padding,
     hide_pointer,
     load_entries,
-    load_pairs,
+    load_rows,
+    multiply_pairs,
+    multiply_rows,
     prefetch_lines,
     store_integers,
     store_pass_mask,
-    subtract_center_word,
-    truncate_lanes,
+    truncate_thresholds,
 )
-from refbank.search.cpu.runtime.products import multiply_tile
 from refbank.search.cpu.runtime.simd import (
     Vector,
     compare_at_most,
     convert_to_float,
     load_vector,
     map_tuple,
-    select_maximum,
-    select_minimum,
 )
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
-# In units of the integer sums: truncation, and the rounding of the allowance and of the scale.
-ALLOWANCE_MARGIN = np.float32(8)
-# Exceeds the magnitude of all that the stages add to an allowance.
-MAX_ALLOWANCE = np.float32(2**29)
-TILE = 4  # patches of a product with 32 lanes that are not in registers
-TILE_INDICES, _STAGE_INDICES = tuple(range(TILE)), tuple(range(STAGE_TILE))
-
-
-@compile_inline
-def get_sums(vectors: Pointer, entry: int) -> Pointer:
-    """Return the 32 int32 of an entry or a position."""
-    return vectors + HALF_ROWS // ENTRY_SCALE * entry
-
-
-@compile_inline
-def get_entry_codes(entry: int, codes: Pointer) -> Pointer:
-    return hide_pointer(codes + HEAD_SLOT_BYTES // ENTRY_SCALE * entry)
-
-
-@compile_inline
-def get_axis_offset(axis: int) -> int:
-    """Return the number of bytes that precede the codes of one of the first 64 axes in a leaf."""
-    return LEAF_VECTOR_BYTES * (2 + axis // HEAD_AXES) + axis * LEAF_ROWS
-
-
-@compile_inline
-def load_factors(half: StructPointer, first: int, second: int) -> Vector:
-    return load_pairs(half.factors + first * HALF_ROWS, half.factors + second * HALF_ROWS)
-
-
-@compile_inline
-def advance_prefetch(prefetch: StructPointer) -> None:
-    cursor, byte_count = prefetch.cursor, min(prefetch.step, prefetch.byte_count)
-    if byte_count > 0:
-        prefetch_lines(cursor, byte_count)
-        prefetch.cursor, prefetch.byte_count = cursor + byte_count, prefetch.byte_count - byte_count
-
-
-@compile_inline
-def _load_field(block: Pointer, start: int) -> Vector:
-    return load_vector(cast_pointer(block, np.float32) + start, BLOCK_HALVES)
-
-
-@compile_inline
-def _get_bias(codes: Pointer) -> np.int32:
-    return np.int32(get_plane_slot(codes).bias)
+ENTRY_SCALE = 8  # An entry is the byte offset of a slot's pairs, and an eighth of the others'.
+SECOND_THRESHOLDS = (CHUNK_SLOTS + 11) * HEAD_SLOT_BYTES
+LINE_BYTES = 4 * LEAF_ROWS  # of 4 axes of a leaf
+# From the start of a leaf.
+FIRST_CODES = 2 * LEAF_VECTOR_BYTES
+SECOND_CODES = FIRST_CODES + LEAF_ROWS * HEAD_AXES + LEAF_VECTOR_BYTES
+# The lists of a block's halves are followed by the masks of their low and of their high quarters.
+LOW_MASKS = BLOCK_HALVES * LIST_ENTRIES + 96
+HIGH_MASKS = 2 * LOW_MASKS
+_LANE_OFFSETS = HEAD_SECTION_BYTES + LANE_OFFSETS
+_FIRST_INDICES, _INDICES = tuple(range(FIRST_TILE)), tuple(range(TILE))
 
 
 class PlaneTest(NamedTuple):
     block: Pointer
     records: Pointer
-    starts: Pointer
-    allowances: Pointer
+    thresholds: Pointer
+    has_first_stage: bool
+
+
+@compile_inline
+def _get_codes(entry: int, codes: Pointer) -> Pointer:
+    return hide_pointer(codes + ENTRY_SCALE * entry)
+
+
+@compile_inline
+def load_word(start: Pointer, offset: int) -> np.int32:
+    return np.int32(cast_pointer(start + offset, int32)[0])
+
+
+@compile_inline
+def _broadcast_zero(_: int) -> Vector:
+    return broadcast_integer(0)
+
+
+@compile_inline
+def _broadcast_bias(codes: Pointer) -> Vector:
+    return broadcast_integer(get_plane_slot(codes).bias)
+
+
+@compile_inline
+def _multiply_pairs(entry: int, slot_pairs: Pointer, row_pairs: Vector) -> Vector:
+    return multiply_pairs(row_pairs, load_word(slot_pairs, entry))
+
+
+@compile_inline
+def _load_field(test: PlaneTest, start: int) -> Vector:
+    return load_vector(cast_pointer(test.block, np.float32) + start, BLOCK_HALVES)
+
+
+@compile_inline
+def _advance_prefetch(start: Pointer, offset: int, end: int, step: int) -> int:
+    """Prefetch `step` bytes unless `offset` has reached `end`, and return the next offset."""
+    if offset >= end:
+        return offset
+    prefetch_lines(start + offset, step)
+    return offset + step
+
+
+@compile_inline
+def _combine_supports(codes: Pointer, test: PlaneTest) -> Vector:
+    slot = get_plane_slot(codes)
+    sums = combine_table_rows(test.block + BLOCK_TABLE, cast_pointer(slot, uint16), slot.weights)
+    supports = convert_to_float(sums) * _load_field(test, TABLE_STEP_VECTOR)
+    return supports + _load_field(test, TABLE_BASE_VECTOR)
 
 
 @compile_inline
 def _test_plane(
-    entry: int, codes: Pointer, products: Vector, index: int, test: PlaneTest, masks: Pointer
+    entry: int,
+    codes: Pointer,
+    first: Vector,
+    second: Vector,
+    index: int,
+    test: PlaneTest,
+    masks: Pointer,
 ) -> int:
-    slot, block = get_plane_slot(codes), test.block
-    record_offset = (SLOT_STAGE_BYTES + HEAD_AXES) // ENTRY_SCALE * entry
-    record = cast_pointer(test.records + record_offset, SLOT_STAGE)
-    sums = combine_table_rows(block + BLOCK_TABLE, cast_pointer(slot, uint16), slot.weights)
-    supports = convert_to_float(sums) * _load_field(block, TABLE_STEP_VECTOR)
-    supports += _load_field(block, TABLE_BASE_VECTOR)
-    limits = _load_field(block, ERROR_VECTOR) * record.slope + record.limit
-    bounds = convert_to_float(products) * (_load_field(block, SCALE_VECTOR) * slot.scale)
-    mask = compare_at_most(slot.term, bounds + (limits * REACH_FACTOR + supports))
-    masks[index], masks[LIST_ENTRIES + index] = mask, mask >> 16
+    slot, record = (
+        get_plane_slot(codes),
+        cast_pointer(test.records + ENTRY_SCALE * entry, SLOT_STAGE),
+    )
+    supports = _combine_supports(codes, test)
+    limits = _load_field(test, ERROR_VECTOR) * record.slope + record.limit
+    # The codes' offset cancels in integers. No margin would cover its rounding in float32.
+    products = convert_to_float(add_integers(first, second))
+    bounds = products * (_load_field(test, SCALE_VECTOR) * slot.scale)
+    masks[index] = compare_at_most(slot.term, bounds + (limits * REACH_FACTOR + supports))
 
-    values = (limits - _load_field(block, TERM_VECTOR)) * _load_field(block, INVERSE_SCALE_VECTOR)
-    values = select_minimum(values * slot.inverse_unit + ALLOWANCE_MARGIN, MAX_ALLOWANCE)
-    allowances = truncate_lanes(select_maximum(values, -MAX_ALLOWANCE))
-    store_integers(get_sums(test.allowances, entry), allowances)
-    store_integers(get_sums(test.starts, entry), add_integers(allowances, products))
+    excesses = (_load_field(test, TERM_VECTOR) - limits) * _load_field(test, INVERSE_SCALE_VECTOR)
+    thresholds = excesses * slot.inverse_unit + slot.threshold_offset
+    target = test.thresholds + ENTRY_SCALE * entry
+    store_integers(target + SECOND_THRESHOLDS, truncate_thresholds(thresholds))
+    if test.has_first_stage:
+        store_integers(target, truncate_thresholds(thresholds - convert_to_float(second)))
     return 0
 
 
 @compile_function
-def test_planes(scan: StructPointer, block: Pointer, count: int) -> None:
-    """Write each visitor's masks of the block's halves within reach, and their sums' starts."""
-    visitors, masks, slot_codes = scan.visitors, scan.half_masks, scan.codes
-    test, centers = (
-        PlaneTest(block, scan.records, scan.starts, scan.allowances),
-        block + BLOCK_CENTERS,
-    )
+def test_planes(scan: StructPointer, block: Pointer, count: int, has_first_stage: bool) -> None:
+    """Write each visitor's mask of the block's halves within reach, and its thresholds for them."""
+    centers, visitors, masks = block + BLOCK_CENTERS, scan.visitors, scan.half_masks
+    rows = load_rows(centers, centers + BLOCK_HALVES * HEAD_AXES, 4 * BLOCK_HALVES)
+    test, slot_codes = PlaneTest(block, scan.records, scan.thresholds, has_first_stage), scan.codes
+    upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
     for start in range(0, count, TILE):
-        advance_prefetch(scan.block_prefetch)
+        prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
         entries = load_entries(visitors + start, TILE)
-        codes = map_tuple(get_entry_codes, entries, slot_codes)
-        biases = map_tuple(_get_bias, codes)
-        products = multiply_tile(centers, BLOCK_HALVES, PLANE_AXES, codes, biases, None, 0)
-        map_tuple(_test_plane, entries, codes, products, TILE_INDICES, test, masks + start)
+        codes = map_tuple(_get_codes, entries, slot_codes)
+        biases, zeros = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
+        first, second = multiply_rows(rows, codes, HEAD_AXES, _LANE_OFFSETS, biases, zeros)
+        map_tuple(_test_plane, entries, codes, first, second, _INDICES, test, masks + start)
     fill_padding(masks + count, 0)
-    fill_padding(masks + (LIST_ENTRIES + count), 0)
+    scan.prefetched_bytes = prefetched
 
 
 @compile_inline
-def _load_row_word(axis: int, half: StructPointer) -> Vector:
-    center = cast_pointer(half.center + axis * BLOCK_HALVES, int32)
-    return subtract_center_word(half.rows + get_axis_offset(axis), center[0])
-
-
-@compile_inline
-def _get_record(entry: int, records: Pointer) -> StructPointer:
-    return cast_pointer(hide_pointer(records + HEAD_STAGE_BYTES // ENTRY_SCALE * entry), HEAD_STAGE)
-
-
-@compile_inline
-def _get_record_codes(record: StructPointer) -> Pointer:
-    return cast_pointer(record, int8)
-
-
-@compile_inline
-def _get_offset(record: StructPointer) -> np.int32:
-    return np.int32(record.offset)
-
-
-@compile_inline
-def _start_sums(entry: int, record: StructPointer, starts: Pointer, factors: Vector) -> Vector:
-    return add_pair_products(broadcast_integer(get_sums(starts, entry)[0]), factors, record.factors)
-
-
-@compile_inline
-def _resume_sums(position: int, record: StructPointer, saved: Pointer, factors: Vector) -> Vector:
-    sums = load_vector(get_sums(saved, position), HALF_ROWS)
-    return add_pair_products(sums, factors, record.factors)
-
-
-@compile_inline
-def _test_sums(
-    sums: Vector, record: StructPointer, index: int, masks: Pointer, saved: Pointer
+def _test_quarters(
+    entry: int, low: Vector, high: Vector, index: int, thresholds: Pointer, visitors: Pointer
 ) -> int:
-    store_integers(saved + index * HALF_ROWS, sums)
-    store_pass_mask(masks + index, sums, 0 if HAS_NARROW_SUMS else record.offset)
+    threshold = load_word(thresholds, ENTRY_SCALE * entry)
+    store_pass_mask(visitors + (LOW_MASKS + index), low, threshold)
+    store_pass_mask(visitors + (HIGH_MASKS + index), high, threshold)
     return 0
 
 
-def _define_stage(stage: int) -> Kernel:
-    axes = tuple(range(HEAD_STAGE_STARTS[stage], HEAD_STAGE_ENDS[stage], 4))
+@compile_function
+def scan_first_stage(
+    scan: StructPointer,
+    leaf_rows: Pointer,
+    pairs: Pointer,
+    half: int,
+    visitors: Pointer,
+    count: int,
+) -> None:
+    """Write the visitors' masks for both quarters of a half, and prefetch for the next block."""
+    matrix, slot_codes, slot_pairs = leaf_rows + FIRST_CODES, scan.codes, scan.pairs
+    rows = load_rows(matrix, matrix + 4 * QUARTER_ROWS, LINE_BYTES)
+    low_pairs, high_pairs = load_vector(pairs, 16), load_vector(pairs + QUARTER_ROWS, 16)
+    thresholds, list_end = hide_pointer(scan.thresholds + 4 * half), visitors + count
+    upcoming, prefetched, end = (
+        scan.upcoming_leaves,
+        scan.prefetched_leaf_bytes,
+        scan.upcoming_bytes,
+    )
+    for _ in range(0, count, FIRST_TILE):
+        prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
+        visitors = hide_pointer(visitors)
+        entries = load_entries(visitors, FIRST_TILE)
+        codes = map_tuple(_get_codes, entries, slot_codes)
+        low = map_tuple(_multiply_pairs, entries, slot_pairs, low_pairs)
+        high = map_tuple(_multiply_pairs, entries, slot_pairs, high_pairs)
+        low, high = multiply_rows(rows, codes, 0, _LANE_OFFSETS, low, high)
+        map_tuple(_test_quarters, entries, low, high, _FIRST_INDICES, thresholds, visitors)
+        visitors = visitors + FIRST_TILE
+    fill_padding(list_end + LOW_MASKS, 0)
+    fill_padding(list_end + HIGH_MASKS, 0)
+    scan.prefetched_leaf_bytes = prefetched
 
-    def scan_stage(scan: StructPointer, half: StructPointer) -> None:
-        """Write the masks and the sums of the half's visitors."""
-        rows, factors = map_tuple(_load_row_word, axes, half), load_factors(half, stage, stage + 1)
-        records = hide_pointer(scan.stages + stage * HEAD_SECTION_BYTES)
-        source = hide_pointer(half.sums if stage else scan.starts + half.number)
-        visitors, positions, count = half.visitors, half.positions, half.count
-        masks, saved, prefetch = half.masks, half.sums, scan.leaf_prefetch
-        for start in range(0, count, STAGE_TILE):
-            advance_prefetch(prefetch)
-            entries = load_entries(visitors + start, STAGE_TILE)
-            tile = map_tuple(_get_record, entries, records)
-            if stage:
-                entries = load_entries(positions + start, STAGE_TILE)
-                sums = map_tuple(_resume_sums, entries, tile, source, factors)
-            else:
-                sums = map_tuple(_start_sums, entries, tile, source, factors)
-            codes, offsets = map_tuple(_get_record_codes, tile), map_tuple(_get_offset, tile)
-            sums = add_stage_products(sums, rows, codes, offsets)
-            map_tuple(_test_sums, sums, tile, _STAGE_INDICES, masks + start, saved)
-            saved = hide_pointer(saved + STAGE_TILE * HALF_ROWS)
-        fill_padding(masks + count, 0)
 
-    scan_stage.__qualname__ += f"_{stage}"
-    return compile_function(scan_stage)
+@compile_inline
+def _test_quarter(
+    entry: int,
+    first: Vector,
+    second: Vector,
+    index: int,
+    row_pairs: Vector,
+    slot_pairs: Pointer,
+    thresholds: Pointer,
+    masks: Pointer,
+    saved: Pointer,
+) -> int:
+    products = add_integers(first, second)
+    store_integers(saved + index * QUARTER_ROWS, products)
+    sums = add_pair_products(products, row_pairs, load_word(slot_pairs, entry))
+    store_pass_mask(masks + index, sums, load_word(thresholds, ENTRY_SCALE * entry))
+    return 0
 
 
-scan_first_stage, scan_second_stage, scan_third_stage = map(_define_stage, range(HEAD_STAGE_COUNT))
+@compile_function
+def scan_second_stage(
+    scan: StructPointer,
+    leaf_rows: Pointer,
+    pairs: Pointer,
+    half: int,
+    visitors: Pointer,
+    count: int,
+    masks: Pointer,
+    saved: Pointer,
+) -> None:
+    """Write the visitors' masks and products for one quarter.
+
+    It starts again from axis 0, because the first stage's sums would overflow the L1 cache.
+    """
+    rows = load_rows(leaf_rows + FIRST_CODES, leaf_rows + SECOND_CODES, LINE_BYTES)
+    row_pairs, slot_codes, slot_pairs = load_vector(pairs, QUARTER_ROWS), scan.codes, scan.pairs + 4
+    thresholds = hide_pointer(scan.thresholds + (SECOND_THRESHOLDS + 4 * half))
+    upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
+    masks_end = masks + count
+    for _ in range(0, count, TILE):
+        prefetched = _advance_prefetch(upcoming, prefetched, end, PREFETCH_PAIR_BYTES)
+        visitors, masks, saved = hide_pointer(visitors), hide_pointer(masks), hide_pointer(saved)
+        entries = load_entries(visitors, TILE)
+        codes, zeros = (
+            map_tuple(_get_codes, entries, slot_codes),
+            map_tuple(_broadcast_zero, entries),
+        )
+        first, second = multiply_rows(rows, codes, HEAD_AXES, _LANE_OFFSETS, zeros, zeros)
+        map_tuple(
+            _test_quarter,
+            entries,
+            first,
+            second,
+            _INDICES,
+            row_pairs,
+            slot_pairs,
+            thresholds,
+            masks,
+            saved,
+        )
+        visitors, masks, saved = visitors + TILE, masks + TILE, saved + TILE * QUARTER_ROWS
+    fill_padding(masks_end, 0)
+    scan.prefetched_bytes = prefetched

@@ -1,4 +1,4 @@
-"""Finishes a half leaf for the visitors that passed the integer stages, in float32."""
+"""Finishes a quarter leaf for the visitors that passed the integer stages, in float32."""
 
 from __future__ import annotations
 
@@ -8,24 +8,17 @@ import numpy as np
 from numba import int8, int64
 
 from refbank.search.cpu.format.layout import (
-    HALF_ROWS,
-    HEAD_STAGE_COUNT,
     LEAF_VECTOR_BYTES,
+    QUARTER_ROWS,
     get_leaf_scales,
     get_stage_axes,
     get_stage_offset,
 )
 from refbank.search.cpu.query.head_stages import (
-    TILE,
-    TILE_INDICES,
-    advance_prefetch,
-    get_entry_codes,
-    get_sums,
-    load_factors,
+    ENTRY_SCALE,
 )
 from refbank.search.cpu.query.refinement import append_candidates
 from refbank.search.cpu.query.workspace import (
-    ENTRY_SCALE,
     SLOT_STAGE,
     SLOT_STAGE_BYTES,
     get_plane_slot,
@@ -34,13 +27,12 @@ from refbank.search.cpu.query.workspace import (
 )
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import (
+    TILE,
     add_integers,
-    add_pair_products,
     broadcast_integer,
     fill_padding,
     hide_pointer,
     load_entries,
-    prefetch_lines,
     select_entries,
 )
 from refbank.search.cpu.runtime.products import multiply_columns
@@ -52,33 +44,32 @@ from refbank.search.cpu.runtime.simd import (
     create_zeros,
     load_vector,
     map_tuple,
-    prefetch_bytes,
     store_vector,
 )
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
-
-class Head(NamedTuple):
-    """What turns the integer sums of a half into float32 scores."""
-
-    codes: Pointer
-    allowances: Pointer
-    factors: Vector
-    terms: Vector
-    scales: Vector
+_INDICES = tuple(range(TILE))
 
 
 class LaterStage(NamedTuple):
+    """One stage after the second. A position indexes `visitors` and `saved`."""
+
+    visitors: Pointer
+    saved: Pointer  # int32 products of the first 64 axes, then float32 sums
+    head_codes: Pointer
     records: Pointer
-    record_stride: int  # An entry times this is the byte offset of its record.
+    record_eighth: int  # of a record's size, so that an entry times this is its byte offset
+    terms: Vector
+    head_factors: Vector
     scales: Vector
     error: np.float32
     tail_norms: Vector
 
 
 @compile_inline
-def _get_codes(entry: int, stage: LaterStage) -> Pointer:
-    return hide_pointer(stage.records + (entry * stage.record_stride + SLOT_STAGE_BYTES))
+def _get_codes(position: int, stage: LaterStage) -> Pointer:
+    offset = int64(stage.visitors[position]) * stage.record_eighth
+    return hide_pointer(stage.records + (offset + SLOT_STAGE_BYTES))
 
 
 @compile_inline
@@ -92,118 +83,93 @@ def _get_bias(codes: Pointer) -> np.int32:
 
 
 @compile_inline
-def _convert_sums(entry: int, position: int, saved: Pointer, head: Head) -> Vector:
-    """Take all but the product of the codes out of the integer sums, exactly."""
-    slot = get_plane_slot(get_entry_codes(entry, head.codes))
-    bias = broadcast_integer(slot.last_bias - get_sums(head.allowances, entry)[0])
-    sums = add_integers(load_vector(get_sums(saved, position), HALF_ROWS), bias)
-    products = convert_to_float(add_pair_products(sums, head.factors, slot.last_factors))
-    return products * (head.scales * slot.scale) + head.terms
+def _convert_products(position: int, stage: LaterStage) -> Vector:
+    head = get_plane_slot(stage.head_codes + ENTRY_SCALE * int64(stage.visitors[position]))
+    products = load_vector(stage.saved + position * QUARTER_ROWS, QUARTER_ROWS)
+    products = add_integers(products, broadcast_integer(head.bias))
+    return convert_to_float(products) * (stage.head_factors * head.scale) + stage.terms
 
 
 @compile_inline
-def _load_sums(position: int, saved: Pointer) -> Vector:
-    return load_vector(cast_pointer(get_sums(saved, position), np.float32), HALF_ROWS)
+def _load_sums(position: int, stage: LaterStage) -> Vector:
+    return load_vector(
+        cast_pointer(stage.saved, np.float32) + position * QUARTER_ROWS, QUARTER_ROWS
+    )
 
 
 @compile_inline
 def _test_rows(
+    position: int,
     codes: Pointer,
     previous_sums: Vector,
     products: Vector,
     index: int,
     stage: LaterStage,
-    saved: Pointer,
-    row_masks: Pointer,
     masks: Pointer,
 ) -> int:
     record = _get_record(codes)
     sums = convert_to_float(products) * (stage.scales * record.factor) + previous_sums
-    store_vector(cast_pointer(saved, np.float32) + index * HALF_ROWS, sums)
-    limits = create_zeros(HALF_ROWS) + get_score_limit(record, stage.error)
-    rows = compare_at_most(stage.tail_norms * record.tail_factor + sums, limits)
-    row_masks[index], masks[index] = rows, rows != 0
+    store_vector(cast_pointer(stage.saved, np.float32) + position * QUARTER_ROWS, sums)
+    limits = get_score_limit(record, create_zeros(QUARTER_ROWS) + stage.error)
+    masks[index] = compare_at_most(stage.tail_norms * record.tail_factor + sums, limits)
     return 0
-
-
-@compile_inline
-def select_survivors(scan: StructPointer, half: StructPointer) -> None:
-    """Keep the half's visitors with a nonzero mask, and write their positions."""
-    targets, lists = (half.visitors, half.positions), (half.visitors, scan.entries)
-    half.count = count = select_entries(targets, lists, half.masks, 0xFFFF, half.count)
-    fill_padding(half.visitors + count, 0)
-    fill_padding(half.positions + count, 0)
 
 
 @compile_function
 def scan_later_stages(
     workspace: StructPointer,
     segment: StructPointer,
-    partition: StructPointer,
+    cell: StructPointer,
     leaf_index: int,
-    half: StructPointer,
+    first_lane: int,
+    visitors: Pointer,
+    saved: Pointer,
+    count: int,
+    visitor_count: int,
 ) -> None:
-    """Scan the half for its visitors, and append its candidates."""
-    scan, cell, leaf = workspace.head_scan, partition.cells[0], segment.leaves[leaf_index]
-    survivors, positions, saved, masks = half.visitors, half.positions, half.sums, half.masks
-    zeros, row_masks = create_zeros(HALF_ROWS), scan.row_masks
-    head = Head(
-        scan.codes,
-        scan.allowances + half.number,
-        load_factors(half, 0, HEAD_STAGE_COUNT),
-        load_vector(cast_pointer(half.rows, np.float32), HALF_ROWS),
-        zeros + np.float32(-2) * leaf.scale_0,
-    )
+    """Scan the quarter for the visitors at `positions[:count]`, and append its candidates."""
+    scan, leaf = workspace.head_scan, segment.leaves[leaf_index]
+    block, zeros = segment.codes + leaf_index * cell.leaf_bytes, create_zeros(QUARTER_ROWS)
+    positions, masks = scan.positions, scan.row_masks
+    workspace.counters.third_scans += count
     for stage_index in range(2, cell.stage_count):
-        (first_axis, axis_count), count = get_stage_axes(cell, stage_index), half.count
-        header = half.rows + get_stage_offset(stage_index, first_axis)
-        workspace.counters.multiplications += count * HALF_ROWS * axis_count
+        if stage_index > 2:
+            count = select_entries(positions, positions, masks, 0xFFFF, count)
+            if count == 0:
+                return
+        fill_padding(positions + count, visitor_count)  # a padding entry, whose sums are unused
+        first_axis, axis_count = get_stage_axes(cell, stage_index)
+        header = block + (get_stage_offset(stage_index, first_axis) + 4 * first_lane)
+        workspace.counters.multiplications += count * QUARTER_ROWS * axis_count
         stage = LaterStage(
+            visitors,
+            saved,
+            scan.codes,
             cast_pointer(get_slot_stage(workspace, cell, stage_index, scan.first_slot), int8),
-            (SLOT_STAGE_BYTES + axis_count) // ENTRY_SCALE,
+            (SLOT_STAGE_BYTES + axis_count) >> 3,
+            load_vector(cast_pointer(block, np.float32) + first_lane, QUARTER_ROWS),
+            zeros + np.float32(-2) * leaf.scale_0,
             zeros + get_leaf_scales(leaf)[stage_index],
             leaf.error,
-            load_vector(cast_pointer(header, np.float32), HALF_ROWS),
+            load_vector(cast_pointer(header, np.float32), QUARTER_ROWS),
         )
         for start in range(0, count, TILE):
-            advance_prefetch(scan.leaf_prefetch)
-            entries = load_entries(survivors + start, TILE)
-            codes, matrix = map_tuple(_get_codes, entries, stage), header + LEAF_VECTOR_BYTES
-            biases, tile = map_tuple(_get_bias, codes), load_entries(positions + start, TILE)
-            products = multiply_columns(matrix, HALF_ROWS, axis_count, codes, biases, None, 0)
+            tile = load_entries(positions + start, TILE)
             if stage_index == 2:
-                sums = map_tuple(_convert_sums, entries, tile, saved, head)
+                sums = map_tuple(_convert_products, tile, stage)
             else:
-                sums = map_tuple(_load_sums, tile, saved)
-            map_tuple(
-                _test_rows,
-                codes,
-                sums,
-                products,
-                TILE_INDICES,
-                stage,
-                saved + start * HALF_ROWS,
-                row_masks + start,
-                masks + start,
-            )
+                sums = map_tuple(_load_sums, tile, stage)
+            codes, matrix = map_tuple(_get_codes, tile, stage), header + LEAF_VECTOR_BYTES
+            biases = map_tuple(_get_bias, codes)
+            products = multiply_columns(matrix, QUARTER_ROWS, axis_count, codes, biases, None, 0)
+            map_tuple(_test_rows, tile, codes, sums, products, _INDICES, stage, masks + start)
         fill_padding(masks + count, 0)
-        select_survivors(scan, half)
-        if half.count == 0:
-            return
-    first_lane = (half.number & 1) * HALF_ROWS
-    block, first_candidate = half.rows + -4 * first_lane, scan.candidate_count
-    for index in range(half.count):
-        position = int64(positions[index])
-        slot_index = scan.first_slot + survivors[index] // ENTRY_SCALE
-        rows = (
-            int64(row_masks[position // ENTRY_SCALE]) << first_lane & segment.live_masks[leaf_index]
-        )
-        sums_start = cast_pointer(get_sums(saved, position), np.float32) + -first_lane
+    for index in range(select_entries(scan.hits, scan.numbers, masks, 0xFFFF, count)):
+        position, rows = int64(positions[scan.hits[index]]), int64(masks[scan.hits[index]])
+        slot_index = scan.first_slot + (int64(visitors[position]) >> 3)
+        rows = rows << first_lane & segment.live_masks[leaf_index]
+        sums_start = cast_pointer(saved, np.float32) + (position * QUARTER_ROWS - first_lane)
         scan.candidate_counts[slot_index] += count_bits(rows)
         scan.candidate_count = append_candidates(
             workspace, cell, leaf, block, slot_index, sums_start, rows, scan.candidate_count
         )
-    for index in range(first_candidate, scan.candidate_count if cell.has_residuals else 0):
-        row = workspace.candidates[index].row
-        prefetch_lines(segment.nibbles + row * (partition.width >> 1), 128)
-        prefetch_bytes(segment.residuals[row], 1)

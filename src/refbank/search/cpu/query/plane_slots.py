@@ -3,22 +3,19 @@
 from __future__ import annotations
 
 import numpy as np
-from numba import int32, int64, uint16
+from numba import int8, int32, int64, uint16
 
 from refbank.search.cpu.format.anchors import TILE_POINTS, choose_anchors, compute_anchor_bias
 from refbank.search.cpu.format.centers import find_minimum_index
 from refbank.search.cpu.format.layout import (
     ANCHOR_WEIGHT_SUM,
     BLOCK_CENTERS,
-    BLOCK_FACTORS,
     BLOCK_HALVES,
+    BLOCK_PAIRS,
     CENTER_TERM_VECTOR,
     CODE_OFFSET,
     COMBINED_ANCHORS,
     HEAD_AXES,
-    HEAD_STAGE_COUNT,
-    HEAD_STAGE_ENDS,
-    HEAD_STAGE_STARTS,
     MAX_TAIL_CODE,
     NEAR_GROUP_COUNT,
     NORMAL_SCALE,
@@ -35,15 +32,14 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.query.stages import get_slot_codes
 from refbank.search.cpu.query.workspace import (
-    HEAD_SECTION_BYTES,
-    HEAD_STAGE,
+    LANE_OFFSETS,
     get_head_codes,
-    get_head_stages,
+    get_head_pairs,
     get_plane_slot,
     get_slot_stage,
 )
 from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.head_products import HAS_NARROW_SUMS, PRODUCT_OFFSET, store_integers
+from refbank.search.cpu.runtime.head_products import PRODUCT_OFFSET, store_integers
 from refbank.search.cpu.runtime.leaf_products import compute_query_scale
 from refbank.search.cpu.runtime.products import multiply_tile
 from refbank.search.cpu.runtime.simd import (
@@ -58,7 +54,10 @@ from refbank.search.cpu.runtime.simd import (
 )
 from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
+GROUP_HALVES = 2 * BLOCK_HALVES
 MAX_SCALE_DIVISOR = 1024
+# In units of the integer sums: truncation, and the rounding of the threshold and of the scale.
+THRESHOLD_MARGIN = 8
 
 
 @compile_inline
@@ -69,9 +68,6 @@ def choose_head_scale(anchors: StructPointer, coordinates: Pointer) -> tuple[np.
     is 0 for a patch that is too large for the integer scan.
     """
     scale = compute_query_scale(coordinates, PLANE_AXES, ABSOLUTE_MARGIN)
-    if HAS_NARROW_SUMS:  # This stage lies across two of the blocks whose sums that scale limits.
-        start, end = HEAD_STAGE_STARTS[1], HEAD_STAGE_ENDS[1]
-        scale = max(scale, compute_query_scale(coordinates + start, end - start, ABSOLUTE_MARGIN))
     ratio = np.float64(anchors.scale_unit) / scale
     if not ratio >= 2:
         return scale, int64(0)
@@ -80,53 +76,33 @@ def choose_head_scale(anchors: StructPointer, coordinates: Pointer) -> tuple[np.
 
 
 @compile_inline
-def _pack_words(low: int, high: int) -> int:
-    return high << 16 | low & 0xFFFF
-
-
-@compile_function
-def encode_head_stages(
-    workspace: StructPointer, cell: StructPointer, slot_index: int, divisor: int
+def encode_pairs(
+    workspace: StructPointer,
+    cell: StructPointer,
+    slot_index: int,
+    divisor: int,
 ) -> None:
     """Set the integer scan's fields of a slot whose stages are complete."""
-    codes, first = (
-        get_head_codes(workspace, slot_index),
-        get_slot_stage(workspace, cell, 0, slot_index),
-    )
-    slot, second = get_plane_slot(codes), get_slot_stage(workspace, cell, 1, slot_index)
-    store_integers(codes, load_vector(get_slot_codes(first), HEAD_AXES))
-    store_integers(codes + HEAD_AXES, load_vector(get_slot_codes(second), HEAD_AXES))
-    slot.scale, slot.inverse_unit = first.factor / -2, np.float32(-1) / first.factor
-    slot.bias = first.bias + second.bias
+    head_codes, bias = get_head_codes(workspace, slot_index), 0
+    slot, pairs = get_plane_slot(head_codes), get_head_pairs(workspace, slot_index)
     slot.is_eligible = divisor > 0 and workspace.slots[slot_index].squared_norm == 0
-    values = convert_to_float(load_vector(codes, PLANE_AXES))
-    last_tail, tail_square = (
-        np.float64(second.tail_factor) / first.factor,
-        reduce_sum(values * values),
-    )
-    previous, offset = divisor, 0
-    for stage in range(HEAD_STAGE_COUNT):
-        target = get_head_stages(workspace, slot_index) + stage * HEAD_SECTION_BYTES
-        start, low_sum, high_sum = HEAD_STAGE_STARTS[stage], 0, 0
-        for axis in range(start, HEAD_STAGE_ENDS[stage]):
-            target[axis - start] = code = codes[axis]
-            tail_square -= code * code
-            low_sum, high_sum = (
-                low_sum + (0 if axis & 2 else code),
-                high_sum + (code if axis & 2 else 0),
-            )
-        tail, record = (
-            np.ceil(np.sqrt(last_tail * last_tail + tail_square)),
-            cast_pointer(target, HEAD_STAGE),
-        )
-        if not tail <= MAX_TAIL_CODE:
+    for stage in range(2):
+        record = get_slot_stage(workspace, cell, stage, slot_index)
+        tail = np.ceil(np.float64(record.tail_factor) / record.factor)
+        if tail <= MAX_TAIL_CODE:
+            pairs[stage] = int64(tail) << 16 | divisor
+        else:
             slot.is_eligible = False
-            return
-        record.factors, previous = _pack_words(-previous, int64(tail)), int64(tail)
-        record.offset = offset = offset + PRODUCT_OFFSET * (low_sum + high_sum)
-        if HAS_NARROW_SUMS:
-            record.offset = _pack_words(-CODE_OFFSET * low_sum, -CODE_OFFSET * high_sum)
-    slot.last_factors, slot.last_bias = _pack_words(divisor, -previous), -offset
+        codes, even_bias = get_slot_codes(record), 0
+        store_integers(head_codes + stage * HEAD_AXES, load_vector(codes, HEAD_AXES))
+        for axis in range(0, HEAD_AXES, 4):
+            even_bias -= CODE_OFFSET * (codes[axis] + codes[axis + 1])
+        lane_offsets = cast_pointer(cast_pointer(slot, int8) + LANE_OFFSETS, int32)
+        lane_offsets[stage] = (record.bias - even_bias) << 16 | even_bias & 0xFFFF
+        bias += record.bias * (PRODUCT_OFFSET // CODE_OFFSET)
+    factor = get_slot_stage(workspace, cell, 0, slot_index).factor
+    slot.scale, slot.inverse_unit = factor / -2, np.float32(-1) / factor
+    slot.bias, slot.threshold_offset = bias, -bias - THRESHOLD_MARGIN
 
 
 @compile_function
@@ -184,15 +160,17 @@ def select_seed_leaves(
         workspace.anchor_choice.keys,
     )
     blocks, block_bytes = segment.leaf_planes.target.blocks, count_block_bytes(partition.anchors)
-    key_count, factor = NEAR_GROUP_COUNT * BLOCK_HALVES, get_plane_slot(codes).scale
+    key_count, factor = NEAR_GROUP_COUNT * GROUP_HALVES, get_plane_slot(codes).scale
     bias = int32(2 * compute_anchor_bias(codes))
-    for index in range(NEAR_GROUP_COUNT):
-        if groups[index] < chunk.group_count:
-            prefetch_bytes(blocks + groups[index] * block_bytes, BLOCK_FACTORS)
-    for index in range(NEAR_GROUP_COUNT):
-        scores, group = create_zeros(BLOCK_HALVES) + INFINITY, int64(groups[index])
+    for index in range(2 * NEAR_GROUP_COUNT):
+        if groups[index >> 1] < chunk.group_count:
+            prefetch_bytes(
+                blocks + (2 * groups[index >> 1] + (index & 1)) * block_bytes, BLOCK_PAIRS
+            )
+    for index in range(2 * NEAR_GROUP_COUNT):
+        scores, group = create_zeros(BLOCK_HALVES) + INFINITY, int64(groups[index >> 1])
         if group < chunk.group_count:
-            block = blocks + group * block_bytes
+            block = blocks + (2 * group + (index & 1)) * block_bytes
             vectors, matrix = cast_pointer(block, np.float32), block + BLOCK_CENTERS
             (products,) = multiply_tile(
                 matrix, BLOCK_HALVES, PLANE_AXES, (codes,), (bias,), None, 0
@@ -207,7 +185,7 @@ def select_seed_leaves(
         if not keys[best] < INFINITY:
             return rank > 0
         keys[best] = keys[best ^ 1] = INFINITY
-        leaves[rank] = segment.group_leaves[groups[best // BLOCK_HALVES]] + best % BLOCK_HALVES // 2
+        leaves[rank] = segment.group_leaves[groups[best // GROUP_HALVES]] + best % GROUP_HALVES // 2
         prefetch_bytes(segment.leaves[leaves[rank]], 1)
         prefetch_bytes(segment.live_masks + leaves[rank], 1)
     return True

@@ -19,6 +19,7 @@ from refbank.search.cpu.indexing.strata import MIN_NORM, compute_norms
 from refbank.search.cpu.query.cascade import create_schedule, is_finished, search_batch
 from refbank.search.cpu.query.deferral import NO_DEFERRAL, DeferredSearch
 from refbank.search.cpu.query.samples import SAMPLE_SIZES
+from refbank.search.cpu.query.schedule import NEVER
 from refbank.search.cpu.query.ties import MAX_TIED_NORM_RATIO
 from refbank.search.cpu.query.workspace import (
     BATCH_QUERIES,
@@ -37,6 +38,7 @@ from refbank.search.cpu.runtime.structs import (
     view_struct,
 )
 from refbank.search.cpu.runtime.threads import get_job_runner, map_in_threads, run_on_threads
+from refbank.search.cpu.runtime.tiles import request_tiles
 from refbank.vectors import Distances, VectorIds, Vectors
 
 # Each thread takes whole batches if there are this many for it. Otherwise, they share each batch.
@@ -45,6 +47,7 @@ MIN_THREAD_BATCHES = 2
 MIN_THREAD_PAIRS, QUERY_COST_ROWS = 2**21, 2**15
 MIN_VERDICT_QUERIES = 8
 MIN_LEAF_PLANE_QUERIES = 2048  # Fewer do not amortize deriving the leaf planes.
+MIN_TILE_VISITORS = 48  # Fewer would leave most of each AMX tile empty.
 MIN_HOME_CELLS = 64  # Fewer centers are as fast to scan as their sketches.
 HOME_QUERIES_PER_CELL = 16  # Fewer queries do not amortize measuring the exclusion radii.
 # Exclusion radius / typical radius. A smaller one settles few patches; a larger is slow to measure.
@@ -194,6 +197,7 @@ class Search:
             queries=queries,
             sufficient_distance=sufficient_distance,
             is_seed_only=is_seed_only,
+            min_tile_visitors=MIN_TILE_VISITORS if request_tiles() else NEVER,
             deferral=deferral,
             cancellation_flags=self._cancellation.flags,
         )

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
-from numba import float32, float64, int8, int16, int32, int64, uint8, uint16, uint32
+from numba import float32, float64, int8, int32, int64, uint8, uint16
 from numba.types import CPointer
 
 from refbank.search.cpu.format.anchors import ANCHOR_CHOICE, allocate_anchor_choice
@@ -19,10 +19,7 @@ from refbank.search.cpu.format.centers import (
     allocate_center_buffers,
 )
 from refbank.search.cpu.format.layout import (
-    BLOCK_HALVES,
     BOX_LANES,
-    HALF_ROWS,
-    HEAD_STAGE_COUNT,
     HOMES,
     LEAF_ROWS,
     MAX_STAGE_COUNT,
@@ -44,6 +41,7 @@ from refbank.search.cpu.runtime.structs import (
     cast_pointer,
     create_struct,
 )
+from refbank.search.cpu.runtime.tiles import TILE_BYTES, TILE_CONFIGURATION
 
 BATCH_QUERIES = 1024
 MAX_BATCH_QUERIES = 10_240  # for the parts that a node merges, which then share each cell's reads
@@ -99,70 +97,56 @@ SLOT_STAGE = StructType(
     "SlotStage", factor=float32, bias=int32, tail_factor=float32, limit=float32, slope=float32
 )
 SLOT_STAGE_BYTES = 32
-# What the integer scan reads of a slot is in sections of one array: its int8 codes of the first 64
-# axes, its `PLANE_SLOT`, and a `HEAD_STAGE` for each stage. The odd size avoids cache set conflicts.
-HEAD_SLOT_BYTES, HEAD_STAGE_BYTES = 64, 32
+# What the integer scan reads of a slot is in three sections of one array: its int8 codes of the
+# first 64 axes, its `PLANE_SLOT`, and for each of the two stages a pair of int16 factors, of a
+# row's term and of its tail norm. The sections' odd size avoids cache set conflicts.
+HEAD_SLOT_BYTES = 64
 HEAD_SECTION_BYTES = (MAX_BATCH_QUERIES + 21) * HEAD_SLOT_BYTES
 PLANE_SLOT = StructType(
     "PlaneSlot",
     table_offsets=int64,  # four uint16
+    lane_offsets=int64,  # for each stage, two int16 values that start AVX2's sums
     weights=int32,  # four int8
-    bias=int32,  # cancels the offset of a product with 64 uint8 codes
+    bias=int32,  # cancels the offset of both stages' products
     term=float32,
     scale=float32,
     inverse_unit=float32,
-    last_factors=int32,  # two int16, which cancel the term and the tail of the last stage's sums
-    last_bias=int32,  # cancels those sums' offset
+    threshold_offset=float32,
     is_eligible=int32,  # for the integer scan
 )
-HEAD_STAGE = StructType(
-    "HeadStage",
-    **{f"codes_{index}": int64 for index in range(3)},  # 24 int8
-    # Two int16. The first subtracts the row's term, or else the previous stage's tail product.
-    factors=int32,
-    # With narrow sums, the two int16 values that start them. Or else the sums' offset so far.
-    offset=int32,
-)
+LANE_OFFSETS = 8  # the byte offset of that field
 CHUNK_SLOTS = 1024  # are scanned together
 LIST_ENTRIES = CHUNK_SLOTS + 64
-ENTRY_SCALE = 16  # An entry is this times a number. x86 can then address its records directly.
-# The halves of a group pass through the stages in a pipeline, at most this many steps apart.
-MAX_STAGE_LAG = 8
-SUMS_ENTRIES = (HEAD_STAGE_COUNT + 1) * LIST_ENTRIES  # suffices for a lag of 1
-# A half leaf in that pipeline. Its arrays run parallel, except that `positions` index `sums`.
-HALF = StructType(
-    "Half",
-    number=int64,  # in its group
-    rows=CPointer(uint8),  # the start of its leaf, advanced to its lanes
-    center=CPointer(uint8),  # its first word in the block
-    factors=CPointer(int16),
-    count=int64,  # of the visitors that have passed every stage so far
-    visitors=CPointer(uint16),
-    positions=CPointer(uint16),
-    masks=CPointer(uint16),
-    sums=CPointer(int32),  # [visitor][row]
-)
-# What the loops of a scan prefetch: `step` bytes in each iteration.
-PREFETCH = StructType("Prefetch", cursor=CPointer(uint8), byte_count=int64, step=int64)
+SAVED_ENTRIES = LIST_ENTRIES + 21  # avoids cache set conflicts between the two buffers
 # A thread's state in `head_scan.py`.
 HEAD_SCAN = StructType(
     "HeadScan",
     first_slot=int64,  # of the chunk
     records=CPointer(int8),  # the chunk's first `SLOT_STAGE`
     codes=CPointer(int8),  # of its first slot
-    stages=CPointer(int8),  # its first `HEAD_STAGE`
-    starts=CPointer(int32),  # [slot of the chunk][half], the first value of the sums
-    allowances=CPointer(int32),  # the same without the product with the half's center
-    halves=HALF,
-    sums=CPointer(int32),
-    block_prefetch=PREFETCH,
-    leaf_prefetch=PREFETCH,
-    upcoming_leaf=int64,  # the first of those in `leaf_prefetch`
+    pairs=CPointer(int8),
+    thresholds=CPointer(int8),  # int32 [stage][slot of the chunk][half]
+    block_bytes=int64,
+    upcoming_block=CPointer(uint8),
+    prefetched_bytes=int64,
+    upcoming_leaf=int64,
+    upcoming_leaves=CPointer(uint8),
+    upcoming_bytes=int64,
+    prefetched_leaf_bytes=int64,
+    prefetch_step=int64,  # the bytes that each iteration of the current loop prefetches
     candidate_count=int64,
     candidate_counts=CPointer(int32),  # [slot], in the current groups
-    row_masks=CPointer(uint32),
-    **dict.fromkeys(("entries", "group_masks", "visitors", "half_masks"), CPointer(uint16)),
-    **dict.fromkeys(("lists", "positions", "masks"), CPointer(uint16)),
+    list_starts=CPointer(int64),  # of 16 halves, their end, and 32 quarters
+    list_counts=CPointer(int64),
+    saved=CPointer(int32),
+    tiles=CPointer(
+        int64
+    ),  # each has its start in `first_lists`, its half, and whether it is its first
+    tile_buffers=CPointer(int8),
+    tile_configuration=CPointer(uint8),
+    **dict.fromkeys(("entries", "numbers", "group_masks", "visitors"), CPointer(uint16)),
+    **dict.fromkeys(("half_masks", "first_lists", "second_lists"), CPointer(uint16)),
+    **dict.fromkeys(("second_masks", "positions", "row_masks", "hits"), CPointer(uint16)),
 )
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
@@ -192,7 +176,6 @@ COUNTERS = StructType(
     first_scans=int64,
     second_scans=int64,
     third_scans=int64,
-    later_scans=int64,
 )
 # The slots of one cell. A thread has its own, and uses the shared ones for a cell that is split.
 SLOT_TABLE = StructType(
@@ -312,6 +295,7 @@ SEARCH = StructType(
     queries=QUERY,
     sufficient_distance=float64,  # a query stops at any row that is nearer than this
     is_seed_only=int64,
+    min_tile_visitors=int64,  # of a block that is scanned with AMX tiles
     deferral=DEFERRAL,
     cancellation_flags=CPointer(int64),  # set by another thread
 )
@@ -349,9 +333,8 @@ def get_plane_slot(head_codes: Pointer) -> StructPointer:
 
 
 @compile_inline
-def get_head_stages(workspace: StructPointer, slot_index: int) -> Pointer:
-    """Return the slot's first `HEAD_STAGE`. Each further one is a section later."""
-    return workspace.head_slots + (2 * HEAD_SECTION_BYTES + slot_index * HEAD_STAGE_BYTES)
+def get_head_pairs(workspace: StructPointer, slot_index: int) -> Pointer:
+    return cast_pointer(workspace.head_slots + 2 * HEAD_SECTION_BYTES, int32) + 2 * slot_index
 
 
 @compile_inline
@@ -365,22 +348,25 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
 
 
 def _allocate_head_scan(query_count: int) -> Struct:
-    sizes = {"visitors": 1, "half_masks": 2}
-    sizes |= dict.fromkeys(("lists", "positions", "masks"), BLOCK_HALVES)
+    sizes = dict.fromkeys(("visitors", "half_masks", "positions", "row_masks", "hits"), 1)
+    sizes |= {"first_lists": 3 * 17, "second_lists": 33, "second_masks": 2}
     fields: dict[str, Any] = {
         name: 0 if dtype is None else np.empty(0, dtype)
         for name, dtype in HEAD_SCAN.target_dtypes.items()
     }
     fields |= {name: allocate_aligned(n * LIST_ENTRIES, np.uint16) for name, n in sizes.items()}
-    fields["entries"] = ENTRY_SCALE * np.arange(LIST_ENTRIES, dtype=np.uint16)
+    fields["numbers"] = np.arange(LIST_ENTRIES, dtype=np.uint16)
+    fields["entries"] = 8 * fields["numbers"]
     fields["group_masks"] = allocate_aligned(query_count + 32, np.uint16)
     fields["candidate_counts"] = allocate_aligned(query_count, np.int32)
-    fields["sums"] = allocate_aligned(SUMS_ENTRIES * HALF_ROWS, np.int32)
-    for name in "starts", "allowances":
-        fields[name] = allocate_aligned(BLOCK_HALVES * LIST_ENTRIES, np.int32)
-    fields["halves"] = HALF.allocate(BLOCK_HALVES + 1)  # The last one has no visitors.
-    fields["block_prefetch"], fields["leaf_prefetch"] = PREFETCH.allocate(1), PREFETCH.allocate(1)
-    fields["row_masks"] = allocate_aligned(LIST_ENTRIES, np.uint32)
+    fields["thresholds"] = allocate_aligned(2 * HEAD_SLOT_BYTES * LIST_ENTRIES, np.int8)
+    fields["list_starts"], fields["list_counts"] = np.zeros((2, 64), np.int64)
+    fields["saved"] = allocate_aligned(2 * 16 * SAVED_ENTRIES, np.int32)
+    fields["tiles"], fields["tile_configuration"] = (
+        np.zeros(CHUNK_SLOTS, np.int64),
+        TILE_CONFIGURATION,
+    )
+    fields["tile_buffers"] = allocate_aligned(12 * TILE_BYTES, np.int8)
     return Struct(HEAD_SCAN, [fields])
 
 
@@ -401,7 +387,7 @@ def _allocate_workspace(
         stages=allocate_aligned(MAX_BATCH_QUERIES * stage_bytes, np.int8),
         offsets=allocate_aligned(query_count * width, np.int8),
         group_bounds=allocate_aligned(query_count * plane_column_count, np.float32),
-        head_slots=allocate_aligned((2 + HEAD_STAGE_COUNT) * HEAD_SECTION_BYTES, np.int8),
+        head_slots=allocate_aligned(3 * HEAD_SECTION_BYTES, np.int8),
     )
     shared = create_struct(
         SHARED,

@@ -1,11 +1,10 @@
-"""The operations of the integer scan: a half leaf's 32 rows times a few patches, and visitor lists.
+"""The operations of the integer scan: 16 rows times 32 axes for a few patches, and visitor lists.
 
 A list holds uint16 entries, and an array of uint16 masks runs parallel to it.
 """
 
 from __future__ import annotations
 
-import functools
 from typing import Any
 
 import numpy as np
@@ -16,10 +15,13 @@ from numba.extending import intrinsic
 
 from refbank.search.cpu.runtime.compiler import CPU_FEATURES, INSTRUCTION_SET
 from refbank.search.cpu.runtime.products import (
+    REGISTER,
+    SIGN_BITS,
     WORDS,
     emit_byte_products,
     emit_concatenation,
     emit_multiply_add,
+    emit_ordered_add,
     emit_steps,
     emit_widening_add,
 )
@@ -37,18 +39,16 @@ from refbank.search.cpu.runtime.simd import (
     emit_shuffle,
 )
 
-LANE_COUNT = 32  # rows
+LANE_COUNT, WORD_COUNT = 16, 8  # rows, and words of 4 axes
 _IS_AVX512, _IS_X86 = INSTRUCTION_SET == "avx512_vnni", REGISTER_LANES > 4
-HAS_NARROW_SUMS = INSTRUCTION_SET == "avx2"
-# The patches whose sums fit in the registers together.
-STAGE_TILE = {"avx512_vnni": 6, "avx_vnni": 3}.get(INSTRUCTION_SET, 2)
-# `add_stage_products` exceeds the product of the signed codes by this times the patch codes' sum.
+FIRST_TILE, TILE = 6 if _IS_AVX512 else 4, 4  # patches
+# A product of `multiply_rows` exceeds that of the signed codes by this times the patch codes' sum.
 PRODUCT_OFFSET = 0 if INSTRUCTION_SET in ("avx2", "arm_dot_product") else 128
+PREFETCH_PAIR_BYTES = 128
 LIST_PADDING = 32  # entries or masks that may be written or read after the end of a list
 
 SUMS, _FLOATS = VectorType(types.int32, LANE_COUNT), VectorType(types.float32, LANE_COUNT)
-_SUMS, _BYTES = ir.VectorType(INT32, LANE_COUNT), ir.VectorType(INT8, 4 * LANE_COUNT)
-_SIGN_BITS = 0x80808080 - 2**32
+_SUMS, _BYTE_POINTER = ir.VectorType(INT32, LANE_COUNT), types.CPointer(types.uint8)
 
 binding.initialize_native_asmparser()
 
@@ -67,90 +67,145 @@ def _split_registers(builder: Any, vector: Any) -> list[Any]:
     return [emit_shuffle(builder, vector, vector, range(s, s + REGISTER_LANES)) for s in starts]
 
 
-def _emit_lane_products(builder: Any, sums: Any, lanes: Any, word: Any, bits: int) -> Any:
-    words = emit_broadcast(builder, word, REGISTER_LANES)
-    registers = zip(_split_registers(builder, sums), _split_registers(builder, lanes), strict=True)
+def _emit_lane_products(builder: Any, sums: Any, first: Any, second: Any, bits: int) -> Any:
+    registers = zip(*(_split_registers(builder, v) for v in (sums, first, second)), strict=True)
     return emit_concatenation(
-        builder, [emit_multiply_add(builder, total, row, words, bits) for total, row in registers]
+        builder, [emit_multiply_add(builder, s, a, b, bits) for s, a, b in registers]
     )
 
 
-def _emit_barrier(builder: Any, register: Any) -> Any:
-    """Keep the order of the loads and products. LLVM would hoist the loads, and then spill."""
-    if INSTRUCTION_SET == "portable":
-        return register
-    constraints = "=v,0,~{memory}" if _IS_X86 else "=w,0,~{memory}"
-    signature = ir.FunctionType(register.type, [register.type])
-    return builder.asm(signature, "", constraints, [register], True)
-
-
 @intrinsic
-def subtract_center_word(typing_context: Any, line: Any, center: Any) -> Any:
-    """Return 4 axes of 32 rows less those of their center, for `add_stage_products`.
+def load_rows(typing_context: Any, first: Any, second: Any, stride: Any) -> Any:
+    """Return two matrices for `multiply_rows`: 8 lines of 16 rows times 4 uint8 axes each.
 
-    Both have uint8 codes, whose differences must be in the int8 range.
+    The lines are `stride` bytes apart. AVX-512 keeps them in registers.
     """
-
-    def emit(builder: Any, result_type: Any, pointer: Any, word: Any) -> Any:
-        if INSTRUCTION_SET != "arm_dot_product":
-            word = builder.xor(word, INT32(_SIGN_BITS))
-        centers = builder.bitcast(emit_broadcast(builder, word, LANE_COUNT), _BYTES)
-        return builder.bitcast(builder.sub(emit_load(builder, pointer, _BYTES), centers), _SUMS)
-
-    return SUMS(line, types.int32), create_generator(emit)
-
-
-@intrinsic
-def load_pairs(typing_context: Any, first: Any, second: Any) -> Any:
-    """Return `first[i]` and `second[i]`, which are int16, in lane i."""
-
-    def emit(builder: Any, result_type: Any, *pointers: Any) -> Any:
-        low, high = (
-            builder.zext(emit_load(builder, pointer, ir.VectorType(INT16, LANE_COUNT)), _SUMS)
-            for pointer in pointers
-        )
-        return builder.or_(low, builder.shl(high, _SUMS([16] * LANE_COUNT)))
-
-    return SUMS(first, second), create_generator(emit)
-
-
-@intrinsic
-def add_stage_products(
-    typing_context: Any, sums: Any, rows: Any, patches: Any, lane_offsets: Any
-) -> Any:
-    """Return each patch's `sums` plus the products of its int8 codes with the tuple `rows`.
-
-    AVX2 adds in 16 bits, as in `leaf_products.py`, starting from the patch's `lane_offsets`.
-    """
+    argument_types = _BYTE_POINTER, _BYTE_POINTER, types.int64
+    result_type = (
+        types.UniTuple(SUMS, 2 * WORD_COUNT) if _IS_AVX512 else types.Tuple(argument_types)
+    )
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        vectors, lines, pointers, offsets = (cgutils.unpack_tuple(builder, v) for v in values)
-        wide_sums = totals = [_split_registers(builder, vector) for vector in vectors]
-        if HAS_NARROW_SUMS:
-            totals = [
-                [builder.bitcast(emit_broadcast(builder, word, REGISTER_LANES), WORDS)] * len(row)
-                for word, row in zip(offsets, wide_sums, strict=True)
-            ]
-        for index, line in enumerate(lines):
-            registers = _split_registers(builder, line)
-            for pointer, row in zip(pointers, totals, strict=True):
-                word = emit_load(builder, _emit_offset(builder, pointer, 4 * index), INT32)
-                codes = emit_broadcast(builder, word, REGISTER_LANES)
-                for column, elements in enumerate(registers):
-                    if HAS_NARROW_SUMS:
-                        products = emit_byte_products(builder, elements, codes)
-                        total = builder.add(row[column], products)
-                    else:
-                        total = emit_multiply_add(builder, row[column], elements, codes, 8)
-                    row[column] = _emit_barrier(builder, total)
-        if HAS_NARROW_SUMS:
-            totals = [
-                [emit_widening_add(builder, *pair) for pair in zip(wide, narrow, strict=True)]
-                for wide, narrow in zip(wide_sums, totals, strict=True)
-            ]
-        return context.make_tuple(builder, sums, [emit_concatenation(builder, r) for r in totals])
+        if _IS_AVX512:
+            offsets = [builder.mul(values[2], INT64(word)) for word in range(WORD_COUNT)]
+            lines = [builder.gep(matrix, [offset]) for matrix in values[:2] for offset in offsets]
+            values = [emit_load(builder, line, _SUMS) for line in lines]
+        return context.make_tuple(builder, result_type, values)
 
-    return sums(sums, rows, patches, lane_offsets), generate_code
+    return result_type(*argument_types), generate_code
+
+
+def _emit_register_tile(
+    builder: Any, rows: list[Any], patches: list[Any], distance: int, sums: list[Any]
+) -> list[Any]:
+    """One assembly statement fixes the order; LLVM would hoist the broadcasts and then spill."""
+    count, lines = len(patches), []
+    temporary, first_row = f"${2 * count}", 4 * count + 1
+    for word in range(WORD_COUNT):
+        for patch in range(count):
+            address = f"(${first_row + len(rows) + patch})"
+            if not distance:
+                lines.append(f"vpbroadcastd {4 * word}{address}, {temporary}")
+            for side in range(2):
+                source = (
+                    f"{side * distance + 4 * word}{address}{{1to16}}" if distance else temporary
+                )
+                row = first_row + side * WORD_COUNT + word
+                lines.append(f"vpdpbusd {source}, ${row}, ${side * count + patch}")
+    constraints = ["=&v"] * (len(sums) + 1) + [str(index) for index in range(len(sums))]
+    constraints += ["v"] * len(rows) + ["r"] * count + ["~{memory}"]
+    operands = [*sums, *rows, *patches]
+    result_type = ir.LiteralStructType([_SUMS] * (len(sums) + 1))
+    function_type = ir.FunctionType(result_type, [operand.type for operand in operands])
+    outputs = builder.asm(function_type, "\n".join(lines), ",".join(constraints), operands, True)
+    return [builder.extract_value(outputs, index) for index in range(len(sums))]
+
+
+def _emit_memory_tile(
+    builder: Any,
+    matrix: Any,
+    stride: Any,
+    patches: list[Any],
+    offset_distance: int,
+    sums: list[Any],
+) -> list[Any]:
+    """AVX2 adds in 16 bits, as in `leaf_products.py`."""
+    is_narrow, totals = INSTRUCTION_SET == "avx2", [_split_registers(builder, s) for s in sums]
+
+    def emit_word(patch: Any, offset: Any) -> Any:
+        word = emit_load(builder, _emit_offset(builder, patch, offset), INT32)
+        return emit_broadcast(builder, word, REGISTER_LANES)
+
+    initial = totals
+    if is_narrow:
+        initial = [
+            [builder.bitcast(emit_word(patch, offset_distance), WORDS)] * 2 for patch in patches
+        ]
+    variables = [[cgutils.alloca_once_value(builder, value) for value in row] for row in initial]
+    with emit_steps(builder, INT64(4 * WORD_COUNT), 4 * WORD_COUNT if is_narrow else 16) as start:
+        for word in range(WORD_COUNT if is_narrow else 4):
+            offset = builder.add(start, INT64(4 * word))
+            line = builder.gep(matrix, [builder.mul(builder.lshr(offset, INT64(2)), stride)])
+            rows = [
+                emit_load(builder, _emit_offset(builder, line, 4 * lane), REGISTER)
+                for lane in range(0, LANE_COUNT, REGISTER_LANES)
+            ]
+            if INSTRUCTION_SET == "arm_dot_product":
+                rows = [builder.xor(elements, SIGN_BITS) for elements in rows]
+            for patch, patch_variables in zip(patches, variables, strict=True):
+                codes = emit_word(patch, offset)
+                for elements, variable in zip(rows, patch_variables, strict=True):
+                    total = builder.load(variable)
+                    if is_narrow:
+                        products = emit_byte_products(builder, elements, codes)
+                        total = emit_ordered_add(builder, total, products)
+                    else:
+                        total = emit_multiply_add(builder, total, elements, codes, 8)
+                    builder.store(total, variable)
+    results = [list(map(builder.load, row)) for row in variables]
+    if is_narrow:
+        results = [
+            [emit_widening_add(builder, *pair) for pair in zip(wide, narrow, strict=True)]
+            for wide, narrow in zip(totals, results, strict=True)
+        ]
+    return [emit_concatenation(builder, row) for row in results]
+
+
+@intrinsic(prefer_literal=True)
+def multiply_rows(
+    typing_context: Any,
+    rows: Any,
+    patches: Any,
+    distance: Any,
+    offset_distance: Any,
+    first: Any,
+    second: Any,
+) -> Any:
+    """Return the tuples `first` and `second`, plus each patch's products with the two matrices.
+
+    `patches` point to the 32 int8 codes for the first matrix. Those for the second one are
+    `distance` bytes further: 0 or 32. The codes need a `compute_query_scale`. AVX2 starts its
+    16-bit sums from one word for each 32 codes, `offset_distance` bytes after the first code.
+    """
+    result_type = types.UniTuple(first, 2)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        matrices, pointers, *sums = (cgutils.unpack_tuple(builder, values[i]) for i in (0, 1, 4, 5))
+        count, offset = len(pointers), distance.literal_value
+        if _IS_AVX512:
+            totals = _emit_register_tile(builder, matrices, pointers, offset, sums[0] + sums[1])
+        else:
+            totals = []
+            for side in range(2):
+                codes = [_emit_offset(builder, pointer, side * offset) for pointer in pointers]
+                start = offset_distance.literal_value + (4 - offset if side and offset else 0)
+                totals += _emit_memory_tile(
+                    builder, matrices[side], matrices[2], codes, start, sums[side]
+                )
+        sides = [context.make_tuple(builder, first, totals[i : i + count]) for i in (0, count)]
+        return context.make_tuple(builder, result_type, sides)
+
+    return result_type(rows, patches, distance, offset_distance, first, second), generate_code
 
 
 @intrinsic
@@ -166,12 +221,6 @@ def add_integers(typing_context: Any, first: Any, second: Any) -> Any:
 
 
 @intrinsic
-def truncate_lanes(typing_context: Any, vector: Any) -> Any:
-    """Round towards zero. The lanes must be in the int32 range."""
-    return SUMS(_FLOATS), create_generator(lambda builder, _, value: builder.fptosi(value, _SUMS))
-
-
-@intrinsic
 def store_integers(typing_context: Any, pointer: Any, vector: Any) -> Any:
     return types.void(pointer, vector), create_generator(
         lambda builder, _, *values: _emit_store(builder, *values)
@@ -179,37 +228,76 @@ def store_integers(typing_context: Any, pointer: Any, vector: Any) -> Any:
 
 
 @intrinsic
+def multiply_pairs(typing_context: Any, row_pairs: Any, pair: Any) -> Any:
+    """Return the dot product of each lane's two int16 values with the two in the int32 `pair`."""
+
+    def emit(builder: Any, result_type: Any, rows: Any, word: Any) -> Any:
+        words = emit_broadcast(builder, word, LANE_COUNT)
+        if not _IS_AVX512:
+            return _emit_lane_products(builder, _SUMS(None), rows, words, 16)
+        operands = (builder.bitcast(value, ir.VectorType(INT16, 32)) for value in (rows, words))
+        return emit_call(builder, "llvm.x86.avx512.pmaddw.d.512", _SUMS, *operands)
+
+    return SUMS(SUMS, types.int32), create_generator(emit)
+
+
+@intrinsic
 def add_pair_products(typing_context: Any, sums: Any, row_pairs: Any, pair: Any) -> Any:
-    """Add the dot product of each lane's two int16 values with the two in the int32 `pair`."""
-    return SUMS(SUMS, SUMS, types.int32), create_generator(
-        lambda builder, _, *values: _emit_lane_products(builder, *values, 16)
-    )
+    """Return `sums` plus the result of `multiply_pairs`."""
+
+    def emit(builder: Any, result_type: Any, totals: Any, rows: Any, word: Any) -> Any:
+        words = emit_broadcast(builder, word, LANE_COUNT)
+        return _emit_lane_products(builder, totals, rows, words, 16)
+
+    return SUMS(SUMS, SUMS, types.int32), create_generator(emit)
 
 
 @intrinsic
 def combine_table_rows(typing_context: Any, table: Any, offsets: Any, weights: Any) -> Any:
-    """Return the weighted sum of the four rows of 32 uint8 at the byte `offsets` in `table`.
+    """Return the weighted sum of the four rows of 16 uint8 at the byte `offsets` in `table`.
 
     The four bytes of `weights` are nonnegative, and sum to 127.
     """
 
     def emit(builder: Any, result_type: Any, start: Any, pointer: Any, word: Any) -> Any:
-        rows, row_type = [], ir.VectorType(INT8, LANE_COUNT)
+        rows = []
         for index in range(4):
             offset = builder.zext(builder.load(builder.gep(pointer, [INT64(index)])), INT64)
-            rows.append(emit_load(builder, builder.gep(start, [offset]), row_type))
-        pairs = [emit_concatenation(builder, rows[index : index + 2]) for index in (0, 2)]
-        if _IS_AVX512:  # One permutation of two registers for each result is the fastest.
-            signature = ir.FunctionType(pairs[0].type, [pairs[0].type])
-            pairs = [builder.asm(signature, "", "=v,0", [pair], False) for pair in pairs]
-        order = [LANE_COUNT * (index % 4) + index // 4 for index in range(_BYTES.count)]
-        words, sums = builder.bitcast(emit_shuffle(builder, *pairs, order), _SUMS), _SUMS(None)
+            rows.append(emit_load(builder, builder.gep(start, [offset]), ir.VectorType(INT8, 16)))
+        joined, order = (
+            emit_concatenation(builder, rows),
+            [16 * (i % 4) + i // 4 for i in range(64)],
+        )
+        if _IS_AVX512:  # One permutation of one register is the fastest.
+            joined = builder.asm(
+                ir.FunctionType(joined.type, [joined.type]), "", "=v,0", [joined], False
+            )
+        words = builder.bitcast(emit_shuffle(builder, joined, joined, order), _SUMS)
+        sums = _SUMS(None)
         if INSTRUCTION_SET == "arm_dot_product":
-            words = builder.xor(words, _SUMS([_SIGN_BITS] * LANE_COUNT))
+            words = builder.xor(words, _SUMS([0x80808080 - 2**32] * LANE_COUNT))
             sums = _SUMS([128 * 127] * LANE_COUNT)
-        return _emit_lane_products(builder, sums, words, word, 8)
+        return _emit_lane_products(builder, sums, words, emit_broadcast(builder, word, 16), 8)
 
     return SUMS(table, types.CPointer(types.uint16), types.int32), create_generator(emit)
+
+
+@intrinsic
+def truncate_thresholds(typing_context: Any, vector: Any) -> Any:
+    """Round towards zero. A lane outside the int32 range gives the nearer limit, or the lower."""
+
+    def emit(builder: Any, result_type: Any, value: Any) -> Any:
+        if _IS_AVX512:
+            name, options = "llvm.x86.avx512.mask.cvttps2dq.512", (_SUMS(None), INT16(-1), INT32(4))
+            return emit_call(builder, name, _SUMS, value, *options)
+        if not _IS_X86:
+            return emit_call(builder, "llvm.fptosi.sat.v16i32.v16f32", _SUMS, value)
+        name, registers = "llvm.x86.avx.cvtt.ps2dq.256", _split_registers(builder, value)
+        return emit_concatenation(
+            builder, [emit_call(builder, name, REGISTER, r) for r in registers]
+        )
+
+    return SUMS(_FLOATS), create_generator(emit)
 
 
 @intrinsic
@@ -217,10 +305,9 @@ def store_pass_mask(typing_context: Any, mask: Any, sums: Any, threshold: Any) -
     """Store a uint16 that is zero if and only if all `sums` are below `threshold`."""
 
     def emit(builder: Any, result_type: Any, pointer: Any, vector: Any, scalar: Any) -> None:
-        maxima = functools.reduce(
-            lambda left, right: builder.select(builder.icmp_signed(">", left, right), left, right),
-            _split_registers(builder, vector),
-        )
+        maxima, *others = _split_registers(builder, vector)
+        for other in others:
+            maxima = builder.select(builder.icmp_signed(">", maxima, other), maxima, other)
         passes = builder.icmp_signed(">=", maxima, emit_broadcast(builder, scalar, REGISTER_LANES))
         bits = builder.bitcast(passes, ir.IntType(REGISTER_LANES))
         builder.store(builder.zext(bits, INT16), pointer)
@@ -262,34 +349,32 @@ def _emit_compression(context: Any, builder: Any, entries: Any, is_kept: Any) ->
 
 @intrinsic
 def select_entries(
-    typing_context: Any, targets: Any, lists: Any, masks: Any, bits: Any, count: Any
+    typing_context: Any, target: Any, entries: Any, masks: Any, bits: Any, count: Any
 ) -> Any:
-    """Copy from each of `lists` to its target the entries whose mask has any of `bits`.
+    """Copy to `target` each of `entries[:count]` whose mask has any of `bits`; return how many.
 
-    Return how many of the `count` were copied. The padding of `masks` must be zero. A target may
-    be its own list.
+    The padding of `masks` must be zero. `target` may be `entries`.
     """
     step = 1 if INSTRUCTION_SET == "portable" else 8
     if _IS_AVX512 and "+avx512vbmi2" in CPU_FEATURES:
         step = 32
-    vector_type = ir.VectorType(INT16, step)
+    vector_type, pointer = ir.VectorType(INT16, step), types.CPointer(types.uint16)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         total, tested = cgutils.alloca_once_value(builder, INT64(0)), values[3]
-        outputs, sources = (cgutils.unpack_tuple(builder, value) for value in values[:2])
         with emit_steps(builder, values[4], step) as start:
-            flags = emit_load(builder, builder.gep(values[2], [start]), vector_type)
+            loaded, flags = (
+                emit_load(builder, builder.gep(p, [start]), vector_type) for p in values[1:3]
+            )
             flags = builder.and_(flags, emit_broadcast(builder, tested, step))
             is_kept = builder.icmp_unsigned("!=", flags, vector_type(None))
-            for output, source in zip(outputs, sources, strict=True):
-                loaded = emit_load(builder, builder.gep(source, [start]), vector_type)
-                packed = _emit_compression(context, builder, loaded, is_kept)
-                _emit_store(builder, builder.gep(output, [builder.load(total)]), packed)
+            packed = _emit_compression(context, builder, loaded, is_kept)
+            _emit_store(builder, builder.gep(values[0], [builder.load(total)]), packed)
             kept = builder.ctpop(builder.zext(builder.bitcast(is_kept, ir.IntType(step)), INT64))
             builder.store(builder.add(builder.load(total), kept), total)
         return builder.load(total)
 
-    return types.int64(targets, lists, masks, types.uint16, types.int64), generate_code
+    return types.int64(pointer, pointer, pointer, types.uint16, types.int64), generate_code
 
 
 @intrinsic(prefer_literal=True)
@@ -315,15 +400,30 @@ def hide_pointer(typing_context: Any, pointer: Any) -> Any:
     )
 
 
+def _emit_line_prefetch(builder: Any, address: Any) -> None:
+    options = INT32(0), INT32(2), INT32(1)
+    emit_call(
+        builder, "llvm.prefetch.p0", ir.VoidType(), _emit_offset(builder, address, 0), *options
+    )
+
+
+@intrinsic
+def prefetch_line(typing_context: Any, pointer: Any) -> Any:
+    """Prefetch one cache line into the L2 cache."""
+    return types.void(pointer), create_generator(
+        lambda builder, _, address: _emit_line_prefetch(builder, address)
+    )
+
+
 @intrinsic
 def prefetch_lines(typing_context: Any, pointer: Any, byte_count: Any) -> Any:
     """Prefetch a positive `byte_count`, rounded up to pairs of lines, into the L2 cache."""
 
     def emit(builder: Any, result_type: Any, start: Any, count: Any) -> None:
-        with emit_steps(builder, count, 128) as offset:
-            for line in 0, 64:
-                address = _emit_offset(builder, _emit_offset(builder, start, offset), line)
-                options = INT32(0), INT32(2), INT32(1)
-                emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), address, *options)
+        with emit_steps(builder, count, PREFETCH_PAIR_BYTES) as offset:
+            for line in range(0, PREFETCH_PAIR_BYTES, 64):
+                _emit_line_prefetch(
+                    builder, _emit_offset(builder, _emit_offset(builder, start, offset), line)
+                )
 
     return types.void(pointer, types.int64), create_generator(emit)

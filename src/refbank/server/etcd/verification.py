@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import asyncio
 import secrets
+import time
 from collections import Counter
 from collections.abc import Sequence
 
@@ -24,7 +25,8 @@ from refbank.server.rejoin.progress import StaleDiskError
 from refbank.storage.etcd_store import encode_transaction, read_range, run_transaction
 
 DIGEST_PATH = "/internal/admission/digest"
-_DIGEST_TIMEOUT_SECONDS = 5.0
+# Beside a fixed time, a peer gets a multiple of this member's, which grows with the database.
+_DIGEST_TIMEOUT_SECONDS, _DIGEST_TIMEOUT_RATIO = 5.0, 4.0
 _END_OF_KEYS = b"\0"  # etcd's notation for a range without an upper bound
 
 
@@ -57,7 +59,9 @@ async def verify_database(
     await etcd.post_request("kv/txn", encode_transaction(puts={probe.key: probe.nonce}))
     raft_members = (await etcd.post_request("cluster/member/list", {}))["members"]
     voter_count = sum(not member.get("isLearner") for member in raft_members)
+    started_at = time.monotonic()
     own_digest = await compute_digest(etcd, probe)
+    seconds = _DIGEST_TIMEOUT_SECONDS + _DIGEST_TIMEOUT_RATIO * (time.monotonic() - started_at)
 
     async def request_digest(peer: Member) -> str | None:
         try:
@@ -67,7 +71,7 @@ async def verify_database(
                 DIGEST_PATH,
                 str,
                 message=probe,
-                timeout_seconds=_DIGEST_TIMEOUT_SECONDS,
+                timeout_seconds=seconds,
             )
         except RefbankError:
             return None
@@ -78,7 +82,8 @@ async def verify_database(
         while not is_majority(max(counts.values()), voter_count):
             if (reply := next(replies, None)) is None:
                 raise UnavailableError(
-                    f"no majority of {voter_count} etcd members has the same database"
+                    f"no majority of {voter_count} etcd members has the same database; "
+                    f"{counts.total()} sent a digest, and {len(counts)} of those are distinct"
                 )
             if (digest := await reply) is not None:
                 counts[digest] += 1

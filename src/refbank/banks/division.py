@@ -80,7 +80,8 @@ class DividedSearcher:
     ) -> None:
         self._group, self._blobs, self._part_type, self._reader = group, blobs, part_type, reader
         self._shards, self._indexes = tuple(shards), indexes[: len(shards)]
-        self._thread_count, self._local = thread_count, LocalSearcher(thread_count, keeps_rows)
+        self._thread_count = thread_count
+        self._local = LocalSearcher(thread_count, keeps_rows, group.node_count)
         self._stored_rows: WeakKeyDictionary[IndexedRows, StoredRows] = WeakKeyDictionary()
 
     def run_searches(self, searches: Sequence[Search], source: VectorSource) -> list[Neighbors]:
@@ -128,6 +129,7 @@ class DividedSearcher:
         return SearchSubtask(
             dimension=self._part_type.dimension,
             keeps_rows=self._local.keeps_rows,
+            node_count=self._group.node_count,
             shards=self._shards,
             row_sets=[self._store_rows(row_set.rows) for row_set in search.row_sets],
             removed_ids=write_segment(self._blobs, ID_LIST_KIND, **removed_ids),

@@ -61,7 +61,7 @@ def _open_rows(
         vector_list = msgspec.msgpack.decode(content, type=VectorList)
         reader, [ids] = _open_vectors(blobs, [vector_list], subtask.dimension, thread_count)
         index = IndexedRows(ids, rows.query_count).build_index(
-            reader, thread_count, subtask.keeps_rows
+            reader, thread_count, subtask.keeps_rows, subtask.node_count
         )
         _cached_rows[rows.blob] = IndexedRows(ids, index=index)
     return _cached_rows[rows.blob]

@@ -37,6 +37,7 @@ class SearchSubtask(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
     dimension: int
     keeps_rows: bool  # in the temporary indexes
+    node_count: int  # that share the search
     shards: tuple[ShardLayout, ...]  # of the draft's base
     row_sets: list[int | StoredRows]  # A number is an index of `shards`.
     removed_ids: str  # an ID list with one array for each of `row_sets`, named by its index

@@ -26,6 +26,7 @@ _MIN_BATCH_ROW_COUNT = 1024
 # The cost of `update` follows the removed rows, but from a half on it trains the index again.
 _MAX_UPDATED_SHARE = 0.25
 _TYPICAL_DIMENSION = 256
+_TRAINED_ROWS_PER_CORE = 150_000  # See journal/time-in-a-merge.md.
 _BATCHES_PER_THREAD = 3  # The batches' durations differ.
 
 
@@ -37,11 +38,18 @@ class IndexedRows:
     query_count: float = np.inf  # expected; it selects how much the build trains
     index: ExactIndex | None = None  # if it exists already
 
-    def build_index(self, source: VectorSource, thread_count: int, keeps_rows: bool) -> ExactIndex:
-        """Unless it `keeps_rows`, the index reads those that a search needs from `source`."""
+    def build_index(
+        self, source: VectorSource, thread_count: int, keeps_rows: bool, node_count: int
+    ) -> ExactIndex:
+        """Unless it `keeps_rows`, the index reads those that a search needs from `source`.
+
+        The queries are divided over `node_count` nodes, each of which builds it.
+        """
         vectors = source.read_vectors(self.vector_ids)
         # The training that many queries pay for grows faster with the dimension than a query.
         scaled_count = self.query_count * _TYPICAL_DIMENSION / vectors.shape[1]
+        # It is serial, and its gain for a query follows the rows.
+        scaled_count *= min(len(vectors) / (_TRAINED_ROWS_PER_CORE * node_count * thread_count), 1)
         index = ExactIndex.build(
             vectors,
             row_ids=self.vector_ids,
@@ -101,14 +109,16 @@ class _CachedIndex(NamedTuple):
 
 
 class LocalSearcher:
-    def __init__(self, thread_count: int, keeps_rows: bool = True) -> None:
-        self._thread_count, self.keeps_rows = thread_count, keeps_rows
+    def __init__(self, thread_count: int, keeps_rows: bool = True, node_count: int = 1) -> None:
+        self._thread_count, self.keeps_rows, self._node_count = thread_count, keeps_rows, node_count
         self._indexes: WeakKeyDictionary[IndexedRows, _CachedIndex] = WeakKeyDictionary()
 
     def _prepare_index(self, row_set: RowSet, source: VectorSource) -> ExactIndex:
         rows, removed_ids = row_set
         if (cached := self._indexes.get(rows)) is None:
-            index = rows.index or rows.build_index(source, self._thread_count, self.keeps_rows)
+            index = rows.index or rows.build_index(
+                source, self._thread_count, self.keeps_rows, self._node_count
+            )
             cached = _CachedIndex(index, removed_ids[:0], index)
         index, count = cached.remaining, len(cached.removed_ids)
         if not np.array_equal(removed_ids[:count], cached.removed_ids):

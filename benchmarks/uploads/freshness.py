@@ -103,6 +103,7 @@ def run_trials(cluster, options, directory):
     if latencies := load.result():
         print(f"acknowledgements: median {np.median(latencies):.1f} s, max {max(latencies):.1f} s")
     print("median s of the sync, the publication and the replica:", np.median(steps, 0).round(1))
+    print("their longest:", steps.max(axis=0).round(1))
     durations = steps.sum(axis=1)
     print(
         f"approval to verdict, {len(durations)} trials: median {np.median(durations):.2f} s, "

@@ -3,6 +3,7 @@ import pytest
 
 from refbank.banks.export import read_vectors
 from refbank.banks.segments import decode_segment, encode_segment
+from refbank.banks.vector_reader import VectorReader
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.storage.blobs import MissingBlobError
 
@@ -49,6 +50,23 @@ def test_scattered_rows_are_read_in_any_order(create_publisher, dimension):
     for vector_id in (-1, len(vectors)):
         with pytest.raises(NotFoundError):
             read_vectors(publisher.store, np.array([vector_id]))
+
+
+def test_a_reader_that_knows_a_file_still_notices_its_damage_and_its_repair(publisher):
+    first, second = publisher.create_contribution(8), publisher.create_contribution(8)
+    publisher.publish_version([first, second])
+    blobs, ids = publisher.store.blobs, np.array([9, 1, 7])
+    reader = VectorReader(blobs, publisher.store.history.get_table(), 8)
+    reader.read_vectors(ids[:1])
+    expected, content = publisher.get_all_vectors()[ids], blobs.get_path(first.blob).read_bytes()
+    for _ in "with one known file", "with both":
+        np.testing.assert_array_equal(reader.read_vectors(ids), expected)
+    blobs.get_path(first.blob).write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+    for _ in "corrupt", "deleted":
+        with pytest.raises(MissingBlobError, match=first.blob):
+            reader.read_vectors(ids)
+    blobs.write([content])
+    np.testing.assert_array_equal(reader.read_vectors(ids), expected)
 
 
 def test_no_damage_to_a_contribution_reaches_a_result(publisher):

@@ -66,10 +66,10 @@ def test_the_first_time_at_which_a_node_takes_the_lease(changes, expected_time):
     assert next((now for now in range(999) if should_take_lease(view, now)), None) == expected_time
 
 
-def test_a_batch_ends_after_a_pause_or_after_at_most_a_minute():
+def test_a_batch_ends_after_a_pause_or_after_at_most_ten_seconds():
     assert compute_batch_end(0, first_seen_at=10, changed_at=10) == 10.25
-    assert compute_batch_end(2**40, first_seen_at=10, changed_at=20) == 23
-    assert compute_batch_end(2**40, first_seen_at=10, changed_at=500) == 70
+    assert compute_batch_end(2**40, first_seen_at=10, changed_at=15) == 17.5
+    assert compute_batch_end(2**40, first_seen_at=10, changed_at=500) == 20
 
 
 @pytest.mark.parametrize(

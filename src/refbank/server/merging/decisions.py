@@ -21,7 +21,7 @@ LEASE_SECONDS = 7.0
 _RANK_DELAY_SECONDS = 2.0
 _MAX_COUNTED_FAILURE_COUNT = 10
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
-_MAX_BATCH_SECONDS = 60.0
+_MAX_STEADY_BATCH_SECONDS, _MAX_BATCH_SECONDS = 10.0, 60.0  # The second is for a flood.
 # A divided merge may wait longer, since its first attempt has more nodes than admission counts on.
 _MAX_DIVIDED_BATCH_SECONDS = 120.0
 _MAX_QUIET_SECONDS = 3.0
@@ -101,7 +101,7 @@ def compute_batch_end(
 
     In a flood, each early version of a busy part type would cost rounds and lock its tail.
     """
-    batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_BATCH_SECONDS)
+    batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_STEADY_BATCH_SECONDS)
     if is_flooded:
         batch_seconds = _MAX_BATCH_SECONDS
     quiet_seconds = min(batch_seconds / 4, _MAX_QUIET_SECONDS)

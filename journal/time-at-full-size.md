@@ -121,3 +121,53 @@ and 6 to 34% of the five, so it shows no gain, and not the size of a loss.
 The first run lacked most of the small part types, so the full size is still unmeasured. Does it hold with
 all 3,000 and their traffic? And do the changes to the demand and to the merges work among 100 large banks?
 It needs the same machines, for half as long a load.
+
+It ran a1448c5d with a new seed. The small part types had 2,000 rows and one station each, at 150 parts/s in all,
+and were filled beside the large ones. Latencies again cover 138 of the 144 load machines. None of 12,100
+patches differed from a float64 scan. Two large banks stayed 48,000 rows short of 2M, because their group's
+disks filled.
+
+| Phase | Result | Limit | Half; 90%; last | Computing; sending; disk; waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- |
+| Start of 174 nodes | 13 s | About 3 s | 4; 5; 13 s, by machine | Not sampled | Not examined |
+| Creating 3,000 part types | About 100 a second, instead of 4 | Not counted | 26; 41; 60 s, from 10 s on | Within the next rows | Not examined |
+| Their first versions | 403 s, with 2 s for a typical merge | 5 s: 0.35 core-seconds each, on 336 cores, and 2 s | 132; 299; 403 s | Within the next rows | Their uploads were acknowledged late, at 88; 295; 399 s, beside 200 GB of others |
+| Upload of 100 x 2M rows | 504 s | 31 s | 224; 427; 504 s, by bank | Storage machines, for this and the next two: 28%; 14%; under 1%; 52% idle, and 5% stolen | Banks were published in pieces, 202 versions instead of 105, and uploads probably waited for their locks |
+| Merge | A median of 71 s for a bank | 6 s | 300; 434; 501 s | Merge workers waited as long for a core as they ran | Waiting for uploads. 24 banks still had duplicate merges |
+| Distribution and loading | Published after **503 s**; medians of 39 s to the group and 68 s to the replicas | 80 s for the whole fill | 332; 449; 503 s | Scoring machines: 9%; 7%; under 1%; 80% idle | The busiest bank waited 179 s for its 35 replicas, which share three sources |
+| Scoring, 14,400 parts/s, with 1.4 versions a second | **p50 33 ms, p99 142 ms** (target 100); none of 828,000 refused | 10 ms | A typical part; the slowest 1% have a mean of 209 ms | Scoring machines: 32%; 21%; under 1%; 40% idle, and 7% stolen | A host stole over 15% of the sender's or the node's second: 20% of the parts, and 65% of the late ones. The others have a p99 of 106 ms |
+
+| Where a part's time went, ms | Load process | Client's probes and earlier attempts | Network, with TLS | Node's queue and search |
+| --- | --- | --- | --- | --- |
+| Typical | 1.3 | 1.7 | 19.0 | 10.8 |
+| Slowest 1% | 17 | 58 | 99 | 35 |
+
+| Beyond it, in the same run | Result |
+| --- | --- |
+| The small banks' parts, from 101 load machines | p50 32 ms, p99 138. They need almost no search, so this is the floor |
+| The real bank | p50 65 ms, p99 196; none refused. Why it was slower than in the first run was not established |
+| Within 6 s, a scoring node and a voter are killed and a scoring node is paused | p99 133 ms; none refused |
+| An idle bank with 2 replicas gets 1,440 parts/s | Downloads began after 25 s. It had 3 replicas after 64 s, 11 after 95 s, and 28 in the end. **90% were refused for a minute**, and 5% from 90 to 100 s. One other bank lost 493 parts |
+| 7,200 uploads of 1,000 rows at once | 5,614 were acknowledged, by bank after 7; 14; 65 s, and published after 30; 56 s, with one bank unfinished at the end. **The busiest group's disks were full, so it refused its uploads.** Scoring had a p99 of 194 ms and no refusal. One merge ran out of memory |
+| The status of 174 nodes and 3,102 part types | 0.6 s under the load, and at most 6 s; never a false loss of quorum |
+
+The voters' verification of etcd failed 15 times during the two bursts of uploads, and found no stale member.
+I infer that the peers' scans exceeded the fixed 5 s. That timeout now grows with the member's own scan; this was
+not run at full size.
+
+## What stands in the way
+
+- **The p99.** Banks of 2,000 rows have the same p99 as those of 2M, and the network is 19 of a typical
+  part's 33 ms. The tunnel also takes 40% of a scoring machine's busy time. These machines cannot show
+  whether 384 cores hold 100 ms on a real network. 22,500 parts/s is within twice their limit.
+- **Every replica downloads from the storage group.** Three tunnels bound a busy bank's large version (74 GB
+  in 64 s), its first one, and the relief of a suddenly busy bank, while the scoring machines send nothing.
+  Replicas that pass blobs on would divide that by their number. Twelve downloads at once also finish
+  later than the first four would; I did not compare the two limits.
+- **A saturated link has no backpressure.** Its node serves a third of what the link carries, because the
+  other parts time out in transit, and clients then send them again through gateways.
+- **The fill takes six times its limit, and the second was slower than the first.** The storage machines are half
+  idle: a bank's upload, merge, copy and loading run one after another. The second run differs in the small
+  part types, in the merge's scheduling and in its hosts, so I cannot attribute the difference.
+- **Configured replicas are placed without regard to load,** so nodes served from 36 to 237 parts/s.
+- **Every node still plans every bank,** at up to 3% of a core.

@@ -24,7 +24,6 @@ from refbank.simulation.report import (
     compute_percentiles,
 )
 
-STEPS = "ran the merge tree", "built a draft", "replicated a draft", "staged a draft"
 MIN_PRINTED_CORE_COUNT = 0.02
 
 
@@ -68,7 +67,7 @@ def print_versions(machines, prefix, start, end):
             counts[entry["message"]] += 1
     for message, times in ends.items():
         seconds = list(durations[message].values())
-        spent = f"; median {np.median(seconds):.1f} s in it" if message in STEPS else ""
+        spent = f"; median {np.median(seconds):.1f} s in it" if any(seconds) else ""
         print(
             f"  {message}: {counts[message]} times, {len(times)} part types, "
             f"{format_completion(list(times.values()))} ({max(times, key=times.get)}){spent}"

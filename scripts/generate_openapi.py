@@ -611,7 +611,10 @@ OPERATIONS = {
         "Begin a restore; return the lowest new version number.", int, query=restore.NumberingQuery
     ),
     "restore_credential": Operation(
-        "Record a credential from a backup.", messages.Credential, messages.Credential
+        "Record a credential from a backup. With reason, its revocation gets an audit entry.",
+        messages.Credential,
+        messages.Credential,
+        audit.ReasonQuery,
     ),
     "find_missing_blobs": Operation("Return the digests still to upload.", list[str], list[str]),
     "store_blob": Operation("Store a blob and return its digest.", str, Content("Any bytes.")),

@@ -2,6 +2,7 @@
 
 `cluster` sends the reports and answers of simulated stations to real nodes, at the real interval.
 `history` fills one node's file with 90 days. `trail` searches a station's full audit trail.
+`defects` lets many stations register their known defects at once, as in their first syncs.
 """
 
 import argparse
@@ -16,7 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from refbank.concurrency import gather_or_cancel, run_coroutine
-from refbank.errors import InvalidInputError, RefbankError
+from refbank.errors import InvalidInputError, RefbankError, UnavailableError
 from refbank.protocol import verdicts
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, StationReport
 from refbank.release import RELEASE
@@ -30,7 +31,7 @@ from refbank.station.audit.store import AUDIT_FILE_NAME, AuditWriter
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES
 from refbank.testing import LocalCluster
 
-SITE_COUNT, PARTS_PER_MINUTE = 40, 120
+SITE_COUNT, PARTS_PER_MINUTE, DEFECT_COUNT = 40, 120, 8
 BIN_SHARES = np.array([1, 4, 19, 39, 28, 8, 0.6, 0.2, 0.1, 0.05, 0.05]) / 100  # 1% are rejected
 RNG = np.random.default_rng(0)
 
@@ -192,6 +193,47 @@ def run_cluster(directory, options):
         run_coroutine(drive_fleet(cluster, options))
 
 
+async def register_defects(cluster, options):
+    async def sync_station(station_id):
+        """Repeat an interrupted sync, as a station does."""
+        patches = RNG.normal(50, 1, (DEFECT_COUNT, 32, 256))
+        while True:
+            with contextlib.suppress(UnavailableError):
+                async with slots:
+                    listed = await client.list_registered_defects("door", station_id=station_id)
+                    await client.renew_defect_threshold(
+                        "door", station_id, threshold=5, threshold_cap=5
+                    )
+                    for index in range(len(listed), DEFECT_COUNT):
+                        await client.register_defect(
+                            "door", station_id, f"d{index}", patches[index]
+                        )
+                    return finish_seconds.append(time.monotonic() - started_at)
+            timeouts.append(station_id)
+
+    async with cluster.create_async_client() as client:
+        await client.create_part_type("door", 256, 10_000)
+        rows, slots = RNG.normal(0, 1, (5000, 256)), asyncio.Semaphore(256)
+        await client.wait_until_published(
+            await client.submit_contribution("door", rows, station_id="s", sequence=1)
+        )
+        started_at, finish_seconds, timeouts = time.monotonic(), [], []
+        await gather_or_cancel(
+            map(sync_station, map(format_station_id, range(options.station_count)))
+        )
+        count = len(await client.list_registered_defects("door"))
+        assert count == DEFECT_COUNT * options.station_count
+        print(
+            f"{count} defects, {count / max(finish_seconds):.0f}/s, {len(timeouts)} timeouts; "
+            f"stations finished after {format_percentiles(finish_seconds)}"
+        )
+
+
+def run_defects(directory, options):
+    with LocalCluster(directory, options.node_count, "etcd") as cluster:
+        run_coroutine(register_defects(cluster, options))
+
+
 def run_history(directory, options):
     station_count, version_count = options.station_count, options.versions_per_hour
     current_hour, pass_count = int(time.time() // 3600), 0
@@ -263,7 +305,12 @@ def run_trail(directory, options):
 
 
 def main():
-    runners = {"cluster": run_cluster, "history": run_history, "trail": run_trail}
+    runners = {
+        "cluster": run_cluster,
+        "defects": run_defects,
+        "history": run_history,
+        "trail": run_trail,
+    }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("mode", choices=runners)
     parser.add_argument("--station-count", type=int, default=7200)

@@ -11,7 +11,7 @@ from refbank import errors
 from refbank.banks.backup_decisions import read_backup
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
-from refbank.testing import LocalCluster
+from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.waiting import wait_until
 
 from .test_recovery_commands import recover_without_second_disk, recover_without_sqlite_file
@@ -21,7 +21,7 @@ LIMIT = {"timeout_seconds": 180}
 
 def publish_rows(client, name, rows, sequence):
     receipt = client.submit_contribution(
-        name, rows, station_id="s1", sequence=sequence, skip_review=True, **LIMIT
+        name, rows, station_id="s1", sequence=sequence, skip_review=True, reason="import", **LIMIT
     )
     client.wait_until_published(receipt)
     return receipt.contribution_id
@@ -53,7 +53,9 @@ def test_each_decision_has_its_author_time_and_reason_also_after_the_deletion(
     reviewer.withdraw_rows(name, [rows], reason="a scratch")
     for _ in range(2):
         admin_cli.read_text("part-type", "resize", name, "--capacity", 500, "--reason", "memory")
+    assert publish_rows(admin_client, name, create_rows(100, 3), 3) == ids[2]  # a repetition
     expected = [
+        *[("skipped_review", "admin", "import")] * 3,
         ("rejection", "ada", "a dirty lens"),
         ("approval", "ada", "a new\tvariant"),
         ("retraction", "ada", "cracks"),
@@ -64,16 +66,17 @@ def test_each_decision_has_its_author_time_and_reason_also_after_the_deletion(
     assert list_decisions(entries) == expected
     assert entries[-1].description == "capacity from 1000 to 500"
     assert all(started_at <= e.created_at <= time.time() and e.part_type == name for e in entries)
-    selected = reviewer.list_audit_entries(name, since=entries[1].created_at, author="ada")
-    assert selected == entries[1:4]
+    selected = reviewer.list_audit_entries(name, since=entries[4].created_at, author="ada")
+    assert selected == entries[4:7]
 
     admin_cli.read_text("credential", "revoke", issued.credential.credential_id, "--reason", "left")
     admin_cli.read_text("part-type", "delete", name, "--yes", "--reason", "end of life")
     deletion = ("deletion", "admin", "end of life")
     assert list_decisions(admin_client.list_audit_entries(name)) == [*expected, deletion]
     assert list_decisions(admin_client.list_audit_entries(since=started_at)) == [
+        *expected[:3],
         ("credential", "admin", "hired"),
-        *expected,
+        *expected[3:],
         ("revocation", "admin", "left"),
         deletion,
     ]
@@ -81,6 +84,20 @@ def test_each_decision_has_its_author_time_and_reason_also_after_the_deletion(
     assert "does not exist" in admin_cli.read_error("audit", "mistyped")
     reader = shared_cluster.create_client(admin_client.create_credential("reader", "bob").token)
     assert reader.list_audit_entries(action="credential") == []
+
+
+def test_member_changes_are_recorded_once(admin_cli, admin_client, shared_cluster):
+    index = shared_cluster.add_node_bundle(NodeSpec(storage=False))
+    member = shared_cluster.members[index]
+    for _ in range(2):
+        admin_client.add_member(member, reason="a new plant")
+    for _ in range(2):
+        admin_client.remove_member(member.node_id, reason="closed")
+    entries = admin_client.list_audit_entries(action="membership")
+    assert [(e.description.split()[:2], e.author, e.reason) for e in entries] == [
+        (["added", f"node_id={member.node_id}"], "admin", "a new plant"),
+        (["removed", f"node_id={member.node_id}"], "admin", "closed"),
+    ]
 
 
 def test_a_reviewer_does_not_administer_or_leave_its_part_types(

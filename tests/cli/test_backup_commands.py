@@ -67,7 +67,13 @@ def test_restore_keeps_revocations_if_the_certificate_has_crlf(cli, old_cluster,
             mistyped_id = "01"[credential_id[0] == "0"] + credential_id[1:]
             assert expected in cli.read_error(*arguments, mistyped_id)
         assert cluster.create_client().list_credentials() == [read_claims(cluster.admin_token)]
-        cli.read_text(*arguments, later.credential.credential_id)
+        for _ in range(2):
+            cli.read_text(*arguments, later.credential.credential_id)
+        entries = cluster.create_client().list_audit_entries(action="revocation")
+        assert [(e.description.split()[-1], e.author, e.reason) for e in entries] == [
+            ("alice", "admin", None),
+            ("bob", "admin", "refbank restore --revoke"),
+        ]
         for issued in (earlier, later):
             with pytest.raises(AuthenticationError, match="revoked"):
                 cluster.create_client(issued.token).list_credentials()

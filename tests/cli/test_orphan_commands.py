@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from refbank.banks.store import PartTypeStore
+from refbank.protocol.records import LedgerRecord
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import EntryCopies, read_all_copies
 from refbank.server.ledger.tail import get_contribution_id
@@ -16,6 +17,11 @@ pytestmark = pytest.mark.timeout(900)
 
 LIMIT = {"timeout_seconds": 240}
 UPLOAD = {"skip_review": True, **LIMIT}
+
+
+def omit_records(entries):
+    """No discard deletes the audit entries of `skip_review`."""
+    return [entry for entry in entries if not isinstance(entry, LedgerRecord)]
 
 
 @pytest.fixture
@@ -104,11 +110,14 @@ def test_a_discard_that_a_node_failure_interrupts_can_be_repeated(cli, cluster, 
     wait_until_listed(client, orphan_ids[1:])
 
     def discard_orphans():  # The answering node may not see node-2 as live yet.
-        return cli.run_command(*command).exit_code == 0 and len(copies.list_entries()) == 1
+        return (
+            cli.run_command(*command).exit_code == 0
+            and len(omit_records(copies.list_entries())) == 1
+        )
 
     wait_until(discard_orphans, **LIMIT)
     wait_until_listed(client, orphan_ids[2:])
-    assert list(map(get_contribution_id, copies.list_entries())) == orphan_ids[2:]
+    assert list(map(get_contribution_id, omit_records(copies.list_entries()))) == orphan_ids[2:]
 
 
 def test_a_second_recovery_keeps_restored_and_undecided_orphans_apart(cli, cluster, orphan_ids):
@@ -355,7 +364,7 @@ def test_discarding_the_orphans_of_a_lost_part_type_keeps_its_removals(cli, clus
 
     def discard_orphans():  # The answering node may not see node-2 as live yet.
         client.discard_orphans("hood", ids, **LIMIT)
-        return not read_all_copies(cluster.get_data_directory(2)).entries[lost_id]
+        return not omit_records(read_all_copies(cluster.get_data_directory(2)).entries[lost_id])
 
     wait_until(discard_orphans, **LIMIT)
     client.create_part_type("hood", 16, 1000, **LIMIT)

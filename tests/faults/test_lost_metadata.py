@@ -249,7 +249,8 @@ def test_recovery_checks_the_blobs_of_another_storage_group(open_cluster, tmp_pa
         wait_until_stored(cluster, [1], "a", 1)
         (tmp_path / "no-merges").touch()
         receipt = submit_vectors(client, 2)
-        (entry,) = EntryCopies(find_part_type_directory(directory, "a")).list_entries()
+        copies = EntryCopies(find_part_type_directory(directory, "a"))
+        entry = copies.find_contribution(receipt.contribution_id)
         if is_published:
             (tmp_path / "no-merges").unlink()
             client.wait_until_published(receipt, **LIMIT)

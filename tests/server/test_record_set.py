@@ -8,12 +8,19 @@ import msgspec
 import pytest
 
 from refbank.banks.store import PartTypeStore
-from refbank.errors import UnavailableError
-from refbank.protocol.records import StoredPart, apply_records, create_audit_record, create_record
+from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.records import (
+    MAX_CHANGE_COUNT,
+    StoredDefect,
+    StoredPart,
+    apply_records,
+    create_audit_record,
+    create_record,
+)
 from refbank.server.cluster import keys
 from refbank.server.ingest import record_set
 from refbank.server.ingest.orphaned_removals import OrphanedRemovals
-from refbank.server.ingest.record_set import RecordSet, Update
+from refbank.server.ingest.record_set import Change, RecordSet, Update
 
 PART = StoredPart(part_id="a", label="good", patch_count=5, digest="")
 
@@ -25,7 +32,8 @@ def create_entry():
 async def store_part(node, patches, key="part/a"):
     """Without `patches`, delete the key."""
     record = msgspec.structs.replace(create_record("ada"), value=None if patches is None else PART)
-    return await RecordSet(node.archive).update_value(key, lambda _: Update(record), patches)
+    change = Change(key, lambda _: Update(record), patches)
+    return (await RecordSet(node.archive).update_values([change]))[0]
 
 
 async def list_records(node):
@@ -116,9 +124,31 @@ async def test_of_concurrent_updates_of_one_key_each_sees_the_earlier_ones(nodes
         return Update(msgspec.structs.replace(create_record("ada"), value=value))
 
     await asyncio.gather(
-        *(RecordSet(node.archive).update_value("count", increment) for node in nodes[:2] * 3)
+        *(
+            RecordSet(node.archive).update_values([Change("count", increment)])
+            for node in nodes[:2] * 3
+        )
     )
     assert (await RecordSet(nodes[0].archive).read_latest())["count"].value.patch_count == 6
+
+
+async def test_changes_of_one_batch_see_each_other_and_fail_separately(nodes, create_rows):
+    def create_change(defect_id):
+        def decide(latest):
+            if latest.count_other_defects(key, "s1") >= MAX_CHANGE_COUNT - 2:
+                raise InvalidInputError("the limit is reached")
+            return Update(msgspec.structs.replace(create_entry(), value=defect))
+
+        key = f"defect/{defect_id}"
+        defect = StoredDefect(station_id="s1", defect_id=str(defect_id), patch_count=2, digest="")
+        return Change(key, decide, create_rows(2, defect_id), request_id="a")
+
+    changes = list(map(create_change, range(MAX_CHANGE_COUNT)))
+    *records, first_error, second_error = await RecordSet(nodes[0].archive).update_values(changes)
+    assert {type(first_error), type(second_error)} == {InvalidInputError}
+    assert await RecordSet(nodes[1].archive).update_values(changes[:-2]) == records
+    assert set(await list_records(nodes[2])) == set(records)
+    assert all(sum(record.blob in node.blobs for node in nodes) >= 2 for record in records)
 
 
 async def test_a_node_repeats_the_records_that_the_cluster_has_lost(nodes, create_rows):

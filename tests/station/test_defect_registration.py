@@ -113,6 +113,8 @@ def test_a_sync_renews_the_cap_and_sends_the_stations_decisions(line):
             station.remove_known_defect("stain", operator="A\nB")
         with pytest.raises(errors.InvalidInputError, match="surrogates"):
             station.remove_known_defect("stain", reason="caf\udce9")
+        with pytest.raises(errors.NotFoundError):
+            station.override_known_defect("mistyped", operator="Bo")
         station.remove_known_defect("stain", operator="Bo", reason="a good part too")
     with line.open_station() as station:  # The decisions are stored until a sync.
         for _ in range(2):
@@ -122,10 +124,30 @@ def test_a_sync_renews_the_cap_and_sends_the_stations_decisions(line):
     assert crack.threshold_cap == pytest.approx(1.05 * threshold)
     entries = line.client.list_audit_entries(line.part_type)
     assert [(entry.action, entry.operator, entry.reason) for entry in entries] == [
+        ("skipped_review", None, None),
         ("dismissal", None, "a good part"),
         ("calibration", "Ana", None),
         ("defect_removal", "Bo", "a good part too"),
     ]
+
+
+@pytest.mark.parametrize("method_name", ["override_known_defect", "remove_known_defect"])
+def test_a_crash_just_after_a_decision_keeps_its_entry(line, monkeypatch, method_name):
+    def copy_state():
+        shutil.copytree(
+            line.directory / "s1", line.directory / "crashed", ignore=ignore_audit_files
+        )
+
+    ignore_audit_files = shutil.ignore_patterns("audit*", "*.partial")
+    with open_station(line) as station:
+        station.add_known_defect(create_defect(line), defect_id="crack")
+        monkeypatch.setattr(station._components.known_defects, "_on_change", copy_state)
+        getattr(station, method_name)("crack", operator="Bo")
+        monkeypatch.undo()
+    with line.open_station(directory_name="crashed") as station:
+        assert all(item.is_overridden for item in station.get_state().known_defects)
+        line.sync_station(station)
+    assert len(line.client.list_audit_entries(line.part_type, author="Bo")) == 1
 
 
 def test_an_override_lets_the_blocked_version_reach_the_running_line(line_on_each_path):

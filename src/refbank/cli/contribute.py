@@ -150,6 +150,7 @@ def contribute_file(
         bool,
         typer.Option("--skip-review", help="Do not screen the vectors. Administrators only."),
     ] = False,
+    reason: Annotated[str | None, typer.Option(help="Of --skip-review, for the audit log.")] = None,
     wait: Annotated[bool, typer.Option(help="Wait until a version lists the whole file.")] = True,
     timeout_seconds: Annotated[
         float, typer.Option(min=0, help="Limit for each upload and for each publication.")
@@ -192,6 +193,7 @@ def contribute_file(
                         origins=origins,
                         extractor_id=extractor_id,
                         skip_review=skip_review,
+                        reason=reason,
                         timeout_seconds=timeout_seconds,
                     )
                 )

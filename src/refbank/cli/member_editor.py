@@ -15,6 +15,7 @@ import typer
 
 from refbank.cli.orphans import describe_unsearched_nodes
 from refbank.cli.output import create_progress
+from refbank.client.calls.base import encode_reason
 from refbank.client.restore import open_restore_client
 from refbank.client.sync_client import Client
 from refbank.concurrency import run_coroutine
@@ -60,7 +61,14 @@ def select_admin_config(cluster: ClusterDirectory, config: Path | None) -> Path:
 
 
 class MemberEditor:
-    def __init__(self, cluster: ClusterDirectory, client: Client, config: ClientConfig) -> None:
+    def __init__(
+        self,
+        cluster: ClusterDirectory,
+        client: Client,
+        config: ClientConfig,
+        reason: str | None = None,
+    ) -> None:
+        self._reason = reason
         self.cluster, self._client, self._config = cluster, client, config
         self.changes = read_member_changes(cluster.path)
         # This call also requires a quorum and an administrator's token.
@@ -158,7 +166,10 @@ class MemberEditor:
         with create_progress() as progress:
             progress.add_task(f"Removing {node_id}", total=None)
             self._client.remove_member(
-                node_id, is_replaced=is_replaced, timeout_seconds=_REMOVAL_TIMEOUT_SECONDS
+                node_id,
+                is_replaced=is_replaced,
+                reason=self._reason,
+                timeout_seconds=_REMOVAL_TIMEOUT_SECONDS,
             )
         if member is not None:
             node = NodeProcess(self.cluster, member)
@@ -197,7 +208,7 @@ class MemberEditor:
         write_member_changes(cluster.path, self.changes)
         if replaced is not None:
             self._unregister_member(replaced.node_id, replaced, is_replaced=True)
-        self._client.add_member(member)
+        self._client.add_member(member, reason=self._reason)
         if replaced is not None:
             self._forget_member(replaced.node_id, member.node_id)
         if member not in cluster.read_description().members:
@@ -213,9 +224,12 @@ class MemberEditor:
 
 
 @contextlib.contextmanager
-def open_member_editor(directory: Path, config: Path | None) -> Iterator[MemberEditor]:
+def open_member_editor(
+    directory: Path, config: Path | None, reason: str | None = None
+) -> Iterator[MemberEditor]:
+    encode_reason(reason)  # raises before any change
     cluster = ClusterDirectory(directory)
     config_path = select_admin_config(cluster, config)
     client_config = cluster.add_member_endpoints(read_config_file(config_path, ClientConfig))
     with Client(**msgspec.structs.asdict(client_config)) as client:
-        yield MemberEditor(cluster, client, client_config)
+        yield MemberEditor(cluster, client, client_config, reason)

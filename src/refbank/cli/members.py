@@ -16,6 +16,7 @@ from refbank.cli.options import (
     DirectoryConfigOption,
     DirectoryOption,
     JsonOption,
+    ReasonOption,
 )
 from refbank.cli.output import create_progress, print_fields, print_json
 from refbank.deployment.cluster_directory import ClusterDirectory
@@ -71,6 +72,7 @@ def add_node(
         bool | None,
         typer.Option(help="Vote in the metadata store.", show_default="the first 7 storage nodes"),
     ] = None,
+    reason: ReasonOption = None,
     config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -85,7 +87,7 @@ def add_node(
         voting=voting,
     )
     arguments = msgspec.json.encode(spec).decode()
-    with open_member_editor(directory, config) as editor:
+    with open_member_editor(directory, config, reason) as editor:
         addition = editor.find_pending_addition(arguments)
         member = addition.member if addition else editor.plan_member(spec)
         sizes = count_group_nodes([other for other in editor.members.values() if other != member])
@@ -107,11 +109,12 @@ def add_node(
 def remove_node(
     node_id: NodeIdArgument,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
+    reason: ReasonOption = None,
     config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Remove a running or dead node, once the others hold its data. Its files stay."""
-    with open_member_editor(directory, config) as editor:
+    with open_member_editor(directory, config, reason) as editor:
         editor.remove_member(node_id)
     if as_json:
         print_json({"removed_node_id": node_id})
@@ -153,11 +156,12 @@ def replace_node(
     ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     new_node_id: NewNodeIdOption = None,
+    reason: ReasonOption = None,
     config: DirectoryConfigOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Remove a node, and add a new one with the same roles, site and group."""
-    with open_member_editor(directory, config) as editor:
+    with open_member_editor(directory, config, reason) as editor:
         addition = editor.changes.pending
         if (member := editor.find_replacement(node_id)) is None:
             addition = _plan_replacement(editor, node_id, address, new_node_id)

@@ -7,7 +7,7 @@ import contextlib
 import functools
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -60,6 +60,7 @@ from refbank.system.cores import count_available_cores
 _CONCURRENT_UPLOAD_COUNT = 4
 _PUBLICATION_TIMEOUT_SECONDS = 3600.0
 _POLL_INTERVAL_SECONDS = 0.5
+_REVOKE_REASON = "refbank restore --revoke"
 _REPEAT_REASON = "repeats a decision that the backup has"
 
 
@@ -144,11 +145,16 @@ async def _record_ancestors(config: ClientConfig, index: BackupIndex) -> None:
 
 
 async def _restore_records(
-    config: ClientConfig, credentials: Sequence[Credential], tombstones: Sequence[Tombstone]
+    config: ClientConfig,
+    credentials: Sequence[Credential],
+    tombstones: Sequence[Tombstone],
+    revoked_ids: Collection[str] = (),
 ) -> None:
+    """`revoked_ids` are those of `credentials` that this restore revokes."""
     async with open_restore_client(config) as restore:
         for credential in credentials:
-            await restore.restore_credential(credential)
+            is_new = credential.credential_id in revoked_ids
+            await restore.restore_credential(credential, _REVOKE_REASON if is_new else None)
         for tombstone in tombstones:
             await restore.restore_tombstone(infer_ends_credentials(tombstone))
 
@@ -160,12 +166,13 @@ async def _restore_entries(
     entries: Sequence[BackupEntry],
     credentials: Sequence[Credential],
     tombstones: Sequence[Tombstone],
+    revoked_ids: Collection[str],
     compute_first_version: Callable[[float], int],
 ) -> None:
     async with open_restore_client(config) as restore:
         cluster_now = await restore.begin_restore() / 1000
         await restore.begin_restore(compute_first_version(cluster_now))
-        await _restore_records(config, credentials, tombstones)
+        await _restore_records(config, credentials, tombstones, revoked_ids)
         for entry in entries:
             part_type = entry.part_type
             await restore.restore_part_type(part_type, awaits_head=entry.digest is not None)
@@ -453,6 +460,7 @@ def run_restore_command(
                     list(remaining.values()),
                     credentials,
                     index.tombstones,
+                    revoke or (),
                     functools.partial(_compute_first_version, directory, stored_index, index),
                 )
             )

@@ -38,9 +38,12 @@ class RestoreClient:
             "PUT", path, ClusterIdentity, DEFAULT_TIMEOUT_SECONDS, message=lineage
         )
 
-    async def restore_credential(self, credential: Credential) -> None:
-        path = "/v1/restore/credentials"
-        await self._request("POST", path, Credential, DEFAULT_TIMEOUT_SECONDS, message=credential)
+    async def restore_credential(self, credential: Credential, reason: str | None = None) -> None:
+        """With `reason`, its revocation is a new decision, for the audit log."""
+        path, query = "/v1/restore/credentials", {"reason": reason}
+        await self._request(
+            "POST", path, Credential, DEFAULT_TIMEOUT_SECONDS, message=credential, query=query
+        )
 
     async def restore_tombstone(self, tombstone: Tombstone) -> None:
         path = "/v1/restore/tombstones"

@@ -23,7 +23,7 @@ class AuditEntry(msgspec.Struct, frozen=True, kw_only=True):
     entry_id: str
     created_at: float
     action: AuditAction
-    part_type: str | None  # None for a credential
+    part_type: str | None  # None for a credential or a member
     description: str  # of what it affects
     author: str  # the subject of the credential
     operator: str | None = None  # the person whom a station has named

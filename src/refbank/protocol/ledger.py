@@ -10,7 +10,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Meta
 
-from refbank.protocol.limits import MAX_SEQUENCE
+from refbank.protocol.limits import MAX_SEQUENCE, MAX_TEXT_LENGTH
 from refbank.protocol.origins import MAX_ORIGINS_BYTES, Approval, Index, RowOrigin
 from refbank.protocol.records import LedgerRecord
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
@@ -61,6 +61,7 @@ class ContributionQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     extractor_id: str | None = None
     part_type_id: str | None = None
     skip_review: bool = False
+    reason: Annotated[str, Meta(min_length=1, max_length=MAX_TEXT_LENGTH)] | None = None  # for it
     receipt_signature: Annotated[str, Meta(max_length=256)] | None = None
     origins_bytes: Annotated[int, Meta(ge=1, le=MAX_ORIGINS_BYTES)] | None = None
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import secrets
 import time
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal
 
@@ -16,7 +17,8 @@ from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
 
-_MAX_CONCURRENT_COUNT = 64  # updates of one part type, on all nodes of its group
+MAX_CHANGE_COUNT = 36  # of one transaction, in which each takes up to three operations
+_MAX_CONCURRENT_COUNT = 8 * MAX_CHANGE_COUNT  # updates of one part type, on all nodes of its group
 
 RecordId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
 BlobDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
@@ -31,6 +33,7 @@ AuditAction = Literal[
     "dismissal",
     "evaluation_part_removal",
     "kept_copies",
+    "membership",
     "orphan_discard",
     "override",
     "promotion",
@@ -42,6 +45,7 @@ AuditAction = Literal[
     "retraction",
     "revert",
     "revocation",
+    "skipped_review",
     "withdrawal",
 ]
 
@@ -92,6 +96,30 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     # None deletes the key.
     value: StoredPart | StoredDefect | StoredThreshold | StoredExtractor | None = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
+
+
+def _list_counted_ids(record: LedgerRecord | None) -> tuple[str | None, ...]:
+    if record is None or not isinstance(defect := record.value, StoredDefect):
+        return ()
+    return (defect.station_id,) if defect.is_dismissed else (defect.station_id, None)
+
+
+class LatestRecords(dict[str, LedgerRecord]):
+    """The latest record of each key, while one batch of changes is decided."""
+
+    _counts: Counter[str | None] | None = None
+
+    def count_other_defects(self, key: str, station_id: str | None) -> int:
+        """Return the station's defects besides that of `key`, or with None all undismissed ones."""
+        if self._counts is None:
+            self._counts = Counter(i for record in self.values() for i in _list_counted_ids(record))
+        return self._counts[station_id] - _list_counted_ids(self.get(key)).count(station_id)
+
+    def replace_record(self, key: str, record: LedgerRecord) -> None:
+        if self._counts is not None:
+            self._counts.subtract(_list_counted_ids(self.get(key)))
+            self._counts.update(_list_counted_ids(record))
+        self[key] = record
 
 
 class RecordList(msgspec.Struct, frozen=True, kw_only=True):

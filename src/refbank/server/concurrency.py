@@ -7,7 +7,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
-from typing import Any, TypeVar
+from typing import Any, Generic, TypeVar
 
 from refbank.errors import NotFoundError, UnavailableError
 
@@ -138,3 +138,23 @@ class SingleFlight:
         if key not in self.tasks:
             self.tasks[key] = start_background_task(run_task(), key)
         return self.tasks[key]
+
+
+class SharedCall(Generic[T]):
+    """Runs one call at a time. Those who arrive during a call share the next one."""
+
+    def __init__(self) -> None:
+        self._flight = SingleFlight()
+        self._outcome: list[T] = []  # of the running call, once it has one
+
+    async def run_call(self, call: Callable[[], Awaitable[T]]) -> T:
+        async def store_outcome() -> None:
+            outcome.append(await call())
+
+        if earlier := self._flight.tasks.get("a shared call"):
+            await asyncio.wait([earlier])
+        if not self._flight.tasks:
+            self._outcome = []
+        outcome = self._outcome
+        await asyncio.shield(self._flight.start_task("a shared call", store_outcome))
+        return outcome[0]

@@ -9,6 +9,7 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import IO, Concatenate, ParamSpec, Self, TypeVar
 
@@ -380,13 +381,17 @@ class Station:
         )
         dimension = self._prepare_calibration(options.timeout_seconds)
         parts = self._components.images.convert_parts(normal_parts, options.timeout_seconds)
-        calibration = self._components.calibrator.calibrate_threshold(
-            parts, dimension, self._components.options.min_patch_count, options
-        )
-        if operator is not None:
+
+        def record_decision(calibration: Calibration) -> AbstractContextManager[None]:
+            if operator is None:
+                return nullcontext()
             description = f"threshold={calibration.threshold:.6g} on version={calibration.version}"
-            self._components.registrar.decisions.add_entry("calibration", description, attribution)
-        return calibration
+            decisions = self._components.registrar.decisions
+            return decisions.record_decision("calibration", description, attribution)
+
+        return self._components.calibrator.calibrate_threshold(
+            parts, dimension, self._components.options.min_patch_count, options, record_decision
+        )
 
     def _prepare_calibration(self, timeout_seconds: float) -> int:
         """Return the dimension."""
@@ -529,10 +534,9 @@ class Station:
         """
         self._check_open()
         attribution = create_message(StationAttribution, operator=operator, reason=reason)
-        self._components.known_defects.override_defect(defect_id, self._components.bank)
-        self._components.registrar.decisions.add_entry(
-            "override", f"defect_id={defect_id}", attribution
-        )
+        components, description = self._components, f"defect_id={defect_id}"
+        with components.registrar.decisions.record_decision("override", description, attribution):
+            components.known_defects.override_defect(defect_id, components.bank)
 
     @_track_call
     def remove_known_defect(
@@ -541,9 +545,9 @@ class Station:
         """The next sync ends its registration, and adds the removal to the cluster's audit log."""
         self._check_open()
         attribution = create_message(StationAttribution, operator=operator, reason=reason)
-        self._components.known_defects.remove_defect(defect_id)
-        decisions = self._components.registrar.decisions
-        decisions.add_entry("defect_removal", f"defect_id={defect_id}", attribution)
+        decisions, description = self._components.registrar.decisions, f"defect_id={defect_id}"
+        with decisions.record_decision("defect_removal", description, attribution):
+            self._components.known_defects.remove_defect(defect_id)
 
     @_defer_close
     def list_verdicts(

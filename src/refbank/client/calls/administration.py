@@ -71,18 +71,31 @@ class AdministrationCalls(BackupCalls):
             "DELETE", path, RevocationReply, timeout_seconds, query=encode_reason(reason)
         )
 
-    async def add_member(self, member: Member, *, timeout_seconds: float = TIMEOUT) -> None:
+    async def add_member(
+        self, member: Member, *, reason: str | None = None, timeout_seconds: float = TIMEOUT
+    ) -> None:
         path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"
         await self._request_at_revision(
-            _REVISION_PATH, "PUT", path, list[Member], timeout_seconds, member
+            _REVISION_PATH,
+            "PUT",
+            path,
+            list[Member],
+            timeout_seconds,
+            member,
+            encode_reason(reason),
         )
 
     async def remove_member(
-        self, node_id: str, *, is_replaced: bool = False, timeout_seconds: float = TIMEOUT
+        self,
+        node_id: str,
+        *,
+        is_replaced: bool = False,
+        reason: str | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> None:
         """`is_replaced` permits a loss of redundancy, because another node is added next."""
         path = f"/v1/members/{validate_name(node_id, 'node_id')}"
-        query = {"is_replaced": int(is_replaced)}
+        query = {"is_replaced": int(is_replaced), **encode_reason(reason)}
         await self._request_at_revision(
             _REVISION_PATH, "DELETE", path, list[Member], timeout_seconds, query=query
         )

@@ -11,7 +11,7 @@ from typing import Any, Literal, TypeVar
 import msgspec
 from numpy.typing import ArrayLike
 
-from refbank.client.calls.base import create_message
+from refbank.client.calls.base import create_message, encode_reason
 from refbank.client.calls.channels import ChannelCalls
 from refbank.client.calls.versions import format_version_path
 from refbank.concurrency import gather_or_cancel
@@ -104,6 +104,7 @@ class LedgerCalls(ChannelCalls):
         extractor_id: str | None = None,
         part_type_id: str | None = None,
         skip_review: bool = False,
+        reason: str | None = None,
         receipt_signature: str | None = None,
         was_held: bool = False,
         restart_timeout_on_progress: bool = True,
@@ -120,6 +121,7 @@ class LedgerCalls(ChannelCalls):
         is skipped if an administrator passes `skip_review`, or if `receipt_signature` is the
         signature of an earlier receipt for the same vectors. With `was_held`, an upload whose
         review the cluster has lost is held again.
+        The audit log records `skip_review`, with `reason`.
         With `part_type_id`, a later part type of the same name raises NotFoundError.
         A slow upload times out only once it stops advancing, unless `restart_timeout_on_progress`
         is False. This client's next call with the same arguments resumes it.
@@ -131,6 +133,7 @@ class LedgerCalls(ChannelCalls):
             residual_radius=residual_radius,
             extractor_id=extractor_id,
             skip_review=skip_review,
+            **encode_reason(reason),
             receipt_signature=receipt_signature,
         )
         values = convert_to_array(vectors, "vectors")

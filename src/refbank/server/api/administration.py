@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 
-import msgspec
 from aiohttp import web
 
 from refbank.errors import InvalidInputError, UnavailableError
@@ -44,7 +43,7 @@ class CredentialQuery(ReasonQuery, frozen=True):
     site: str | None = None  # a station's; its scoring-only nodes get only the scoring token
 
 
-class MemberQuery(msgspec.Struct, frozen=True):
+class MemberQuery(ReasonQuery, frozen=True):
     revision: int | None = None  # If the members have another one, nothing is changed.
 
 
@@ -127,9 +126,11 @@ class AdministrationApi:
         subject = format_subject("credential", credential.credential_id)
         await self._node.cluster_records.confirm_subject(subject)
 
-    async def _announce_members(self) -> web.Response:
+    async def _announce_members(self, *changed_ids: str) -> web.Response:
         await self._coordinator.refresh_catalog()
         await self._coordinator.announce_changes((0, 0))
+        for node_id in changed_ids:
+            await self._node.cluster_records.confirm_subject(format_subject("member", node_id))
         return create_json_response(self._node.catalog.list_members())
 
     async def get_members_revision(self, _: web.Request) -> web.Response:
@@ -146,9 +147,9 @@ class AdministrationApi:
         assert self._node.rejoin is not None
         administration.check_scorer_is_not_revoked(self._node.catalog, self._node.keyring, member)
         await self._node.rejoin.add_member(
-            member, parse_parameters(request.query, MemberQuery).revision
+            member, parse_parameters(request.query, MemberQuery).revision, read_attribution(request)
         )
-        return await self._announce_members()
+        return await self._announce_members(member.node_id)
 
     async def remove_member(self, request: web.Request) -> web.Response:
         node_id = validate_name(request.match_info["node_id"], "node_id")
@@ -156,22 +157,26 @@ class AdministrationApi:
         query = parse_parameters(request.query, RemovalQuery)
         await administration.revoke_scorer(self._coordinator, self._node.keyring, node_id)
         await self._node.rejoin.remove_member(
-            node_id, query.revision, is_replaced=query.is_replaced
+            node_id, query.revision, read_attribution(request), is_replaced=query.is_replaced
         )
-        return await self._announce_members()
+        return await self._announce_members(node_id)
 
     async def readmit_spare(self, request: web.Request) -> web.Response:
         message = await read_message(request, ReadmissionRequest)
         if self._node.rejoin is None:
             raise UnavailableError(f"node {self._node.config.node_id} has no storage role")
         await self._node.rejoin.readmit_spare(message.spare_id, message.group)
-        return await self._announce_members()
+        return await self._announce_members(message.spare_id)
 
     async def replace_with_spare(self, request: web.Request) -> web.Response:
         message = await read_message(request, ReplacementRequest)
         if self._node.rejoin is None:
             raise UnavailableError(f"node {self._node.config.node_id} has no storage role")
+        rejoin = self._node.rejoin
+
+        async def replace_member() -> web.Response:
+            await rejoin.replace_with_spare(message.failed_id, message.spare_id)
+            return await self._announce_members(message.failed_id, message.spare_id)
+
         # The spare disconnects as soon as it learns of its new roles.
-        replacement = self._node.rejoin.replace_with_spare(message.failed_id, message.spare_id)
-        await asyncio.shield(start_background_task(replacement, "a replacement"))
-        return await self._announce_members()
+        return await asyncio.shield(start_background_task(replace_member(), "a replacement"))

@@ -166,8 +166,15 @@ class ContributionApi:
         if query.origins_bytes:
             origins = await asyncio.to_thread(decode_origins, body[array_bytes:], len(vectors))
         was_held = request.headers.get(WAS_HELD_HEADER) == "true"
+        record = None
+        if query.skip_review:
+            record = await self._node.audit_log.prepare_skipped_review(
+                archive, query, len(vectors), credential.subject
+            )
         try:
-            receipt = await ingest.submit_contribution(query, vectors, batch_ids, origins, was_held)
+            receipt = await ingest.submit_contribution(
+                query, vectors, batch_ids, origins, was_held, record
+            )
             return create_json_response(receipt)
         except ReviewError:
             upload_key = (credential.credential_id, archive.name, len(vectors))

@@ -16,6 +16,7 @@ from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
 from refbank.protocol.limits import MAX_SEQUENCE, UPLOAD_PAGE_BYTES, validate_digest, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.scores import Version
+from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import (
     create_json_response,
     parse_parameters,
@@ -26,6 +27,7 @@ from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.channels.suspensions import begin_epoch
 from refbank.server.cluster import administration, keys
+from refbank.server.cluster.audit_records import format_subject
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
     Head,
@@ -118,7 +120,11 @@ class RestoreApi:
 
     async def restore_credential(self, request: web.Request) -> web.Response:
         credential = await read_message(request, Credential)
-        await administration.restore_credential(self._coordinator, credential)
+        attribution = read_attribution(request) if "reason" in request.query else None
+        await administration.restore_credential(self._coordinator, credential, attribution)
+        if attribution is not None:
+            subject = format_subject("credential", credential.credential_id)
+            await self._node.cluster_records.confirm_subject(subject)
         return create_json_response(credential)
 
     async def _open_empty_archive(self, request: web.Request) -> Archive:

@@ -118,8 +118,8 @@ class Promotions:
         Once it returns, no promotion that was judged without that change can succeed.
         """
         archive = await self._archives.open_archive(name)
+        snapshot = await read_snapshot(archive.coordinator, name)
         while True:
-            snapshot = await read_snapshot(archive.coordinator, name)
             revision = snapshot.state.gate_revision + 1
             state = msgspec.structs.replace(snapshot.state, gate_revision=revision)
             state = await self._apply_policy(archive, snapshot, state)
@@ -127,6 +127,10 @@ class Promotions:
                 return None
             recipients = self._list_recipients(archive)
             if await write_state(archive, snapshot, state, recipients=recipients):
+                return await confirm_state(archive)
+            # Another node's write came after this change too, so it has had the same effect.
+            snapshot = await read_snapshot(archive.coordinator, name)
+            if state.stable and snapshot.state.stable and snapshot.state.gate_revision >= revision:
                 return await confirm_state(archive)
 
     async def _find_blocking_defects(

@@ -118,13 +118,21 @@ async def _index_subjects(coordinator: Coordinator, listed: Iterable[Credential]
     await coordinator.transact(puts={keys.SUBJECTS_INDEXED: b"1"})
 
 
-async def restore_credential(coordinator: Coordinator, credential: Credential) -> None:
-    """Record a credential from a backup. Only a revocation replaces the cluster's record."""
+async def restore_credential(
+    coordinator: Coordinator, credential: Credential, attribution: Attribution | None = None
+) -> None:
+    """Record a credential from a backup. Only a revocation replaces the cluster's record.
+
+    With `attribution`, the revocation is a new decision, which the audit log records once.
+    """
     key = keys.CREDENTIALS + validate_name(credential.credential_id, "credential_id")
     validate_name(credential.subject, "subject")
     puts = {key: msgspec.json.encode(credential), _format_subject_key(credential): b""}
     if credential.revoked:
-        puts[keys.REVOCATIONS + credential.credential_id] = b"true"
+        revocation_key = keys.REVOCATIONS + credential.credential_id
+        puts[revocation_key] = b"true"
+        if attribution and not (await coordinator.transact(reads=[revocation_key])).records:
+            puts |= _encode_audit_puts(credential, "revocation", attribution)
     await coordinator.write_catalog({} if credential.revoked else {key: 0}, puts)
 
 

@@ -1,4 +1,4 @@
-"""The cluster's own audit records: of credentials, and of administrators' changes to part types.
+"""The cluster's own audit records: of credentials, members and changes to part types.
 
 No part type's ledger can hold them, since they must outlive it. They stay in the metadata store,
 and a majority of the voting nodes keeps entry copies, which return after a loss of that store.
@@ -16,11 +16,11 @@ from refbank.protocol.records import AuditAction, LedgerRecord, create_audit_rec
 from refbank.server.cluster import keys
 from refbank.storage.metadata import Record
 
-SubjectKind = Literal["credential", "part-type"]
+SubjectKind = Literal["credential", "member", "part-type"]
 
 
 def format_subject(kind: SubjectKind, name: str) -> str:
-    """Return the `key` of the records about one credential or part type."""
+    """Return the `key` of the records about one credential, member or part type."""
     return f"{kind}/{name}"
 
 

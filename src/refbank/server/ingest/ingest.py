@@ -22,6 +22,7 @@ from refbank.protocol.ledger import (
 )
 from refbank.protocol.origins import Origins
 from refbank.protocol.part_type_ids import check_not_retired
+from refbank.protocol.records import LedgerRecord
 from refbank.protocol.removals import convert_to_stored, resolve_removals, unite_removals
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.admission.backlog import Backlog
@@ -185,7 +186,7 @@ class Ingest(Ledger):
         name, rows = self._name, upload.rows
         reset_keys = await self._replicate_blob(snapshot.result, entry.blob, content)
         targets = rows.list_targets()
-        entries: list[Entry] = [entry]
+        entries: list[Entry] = [*filter(None, [upload.audit_record]), entry]
         if uses_side_tables(snapshot.records):  # A merger of release 0.5.0 resolves nothing.
             if entry.original_ids:
                 raise create_upgrade_error(
@@ -366,6 +367,7 @@ class Ingest(Ledger):
         batch_ids: tuple[int, ...] = (),
         origins: Origins | None = None,
         was_held: bool = False,
+        audit_record: LedgerRecord | None = None,
     ) -> Receipt:
         """The caller has checked that the credential may set `query.skip_review`."""
         if vectors.nbytes <= MAX_SMALL_UPLOAD_BYTES:
@@ -385,5 +387,6 @@ class Ingest(Ledger):
             is_approved=query.skip_review,
             signature=query.receipt_signature if is_signed else None,
             was_held=was_held,
+            audit_record=audit_record,
         )
         return await self.ingest_upload(upload, vectors)

@@ -3,31 +3,41 @@
 from __future__ import annotations
 
 import asyncio
+import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
+from weakref import WeakKeyDictionary
 
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import ConflictError
+from refbank.banks.contributions import encode_contribution
+from refbank.concurrency import gather_or_cancel
+from refbank.errors import ConflictError, RefbankError
 from refbank.protocol.records import (
+    LatestRecords,
     LedgerRecord,
     RecordList,
     compute_next_sequence,
     list_live_blobs,
     unite_records,
 )
+from refbank.server.archive.archive import Archive
+from refbank.server.archive.disk_writes import DiskWrite
+from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
+from refbank.server.concurrency import SharedCall
 from refbank.server.ingest.ledger import Ledger
 from refbank.server.ledger.records import encode_record_puts
 from refbank.server.ledger.snapshot import LedgerSnapshot
 from refbank.server.ledger.tail import MAX_IDLE_TAIL_BYTES
-from refbank.vectors import Vectors
+from refbank.vectors import Vectors, compute_vectors_digest
 
 _TRANSACTION_RECORD_COUNT = 100  # The metadata store limits a transaction's operations.
 _PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
+_LATEST_READS = WeakKeyDictionary[Archive, SharedCall[dict[str, LedgerRecord]]]()
 
 
 @dataclass(frozen=True)
@@ -37,6 +47,25 @@ class Update:
     record: LedgerRecord
     # Whether it also conflicts with concurrent records of other keys, as it must near a limit.
     is_exclusive: bool = False
+
+
+@dataclass(frozen=True)
+class Change:
+    """A request to update one key.
+
+    `decide` gets the latest record of every key, and returns None to change nothing. It runs again
+    if the key changes meanwhile. `patches` become the record's blob, and a repetition stores them
+    again. A `request_id` applies once, so an attempt that a paused node continues cannot undo a
+    later change.
+    """
+
+    key: str
+    decide: Callable[[LatestRecords], Update | None]
+    patches: Vectors | None = None
+    request_id: str | None = None
+
+
+Outcome = LedgerRecord | RefbankError | None
 
 
 class RecordSet(Ledger):
@@ -50,83 +79,118 @@ class RecordSet(Ledger):
 
     # Additions
 
-    async def _replicate_blobs(self, snapshot: LedgerSnapshot, digests: list[str]) -> list[str]:
+    async def _replicate_blobs(
+        self, snapshot: LedgerSnapshot, digests: list[str], content: bytes | None = None
+    ) -> list[str]:
         """Return the keys on which the append that refers to `digests` must be conditional."""
         if not digests:
             return []
         head = decode_head(snapshot.records, self._name)
         version = head.version if head else 0
-        return await self._archive.replicate_blobs(digests, version, wait_for_all=False)
+        return await self._archive.replicate_blobs(
+            digests, version, wait_for_all=False, content=content
+        )
 
     def _needs_version(self, snapshot: LedgerSnapshot) -> bool:
         """Records wait for the next version. They never start a first one, which would be empty."""
         values = (r.value for key, r in snapshot.records.items() if key.startswith(keys.RECORDS))
         return self._head_key in snapshot.records and sum(map(len, values)) > MAX_IDLE_TAIL_BYTES
 
-    async def write_patches(self, patches: Vectors) -> str:
-        """Store a blob on this node. It is kept at least until the next version."""
-        digest = await asyncio.to_thread(self._archive.store.write_contribution, patches)
-        await self._archive.collector.protect_blobs([digest], self._archive.version)
-        return digest
+    async def _store_blob(
+        self, snapshot: LedgerSnapshot, patches: Vectors
+    ) -> tuple[str, list[str]]:
+        """Store the patches on a majority, which keeps them at least until the next version.
 
-    def _is_applied(self, snapshot: LedgerSnapshot, record_id: str) -> bool:
-        return self._history.records.is_listed(record_id, math.inf) or any(
-            record.record_id == record_id for record in snapshot.tail.records
-        )
-
-    async def update_value(
-        self,
-        key: str,
-        decide: Callable[[dict[str, LedgerRecord]], Update | None],
-        patches: Vectors | None = None,
-        request_id: str | None = None,
-    ) -> LedgerRecord | None:
-        """Return the latest record of `key` once it is confirmed.
-
-        `decide` gets the latest record of every key, and returns None to change nothing. It runs
-        again if the key changes meanwhile. `patches` become the record's blob, and a repetition
-        stores them again. A `request_id` applies once, so an attempt that a paused node continues
-        cannot undo a later change.
+        Return their digest, and the keys on which the append that refers to it must be conditional.
         """
+        archive, content = self._archive, None
+        if patches.nbytes <= MAX_SMALL_UPLOAD_BYTES:  # It shares its requests and syncs.
+            content = b"".join(encode_contribution(patches, compute_vectors_digest(patches), None))
+            digest, write = blake3(content).hexdigest(), DiskWrite([], content=content)
+            await archive.batches.write_to_disk(archive.store.blobs, write, is_small=True)
+        else:
+            digest = await asyncio.to_thread(archive.store.write_contribution, patches)
+        await archive.collector.protect_blobs([digest], archive.version)
+        return digest, await self._replicate_blobs(snapshot, [digest], content)
+
+    def _decide_change(
+        self, change: Change, latest: LatestRecords, tail_ids: Collection[str]
+    ) -> Update | None:
+        key, request_id = change.key, change.request_id
         record_id = request_id and blake3(f"{key}/{request_id}".encode()).hexdigest(16)
-        name, marker_key = self._name, keys.format_record_marker_key(self._name, key)
-        while True:
-            snapshot = await self._read_snapshot(marker_key)
-            is_applied = record_id is not None and self._is_applied(snapshot, record_id)
-            latest = self._compute_latest(snapshot)
-            if not is_applied:
-                update = await asyncio.to_thread(decide, latest)
-            elif latest[key].record_id == record_id:
-                update = None
-            else:
+        if record_id and (
+            record_id in tail_ids or self._history.records.is_listed(record_id, math.inf)
+        ):
+            if latest[key].record_id != record_id:
                 raise ConflictError(f"a later change has superseded {request_id=}")
-            if update is None:
-                record = latest.get(key)
-                if record is not None and record.blob is not None and patches is not None:
-                    await self._replicate_blobs(snapshot, [await self.write_patches(patches)])
-                if record is not None and record in snapshot.tail.records:
-                    await self._archive.replicate_entries([record])  # Its writer may have crashed.
-                return record
-            record = msgspec.structs.replace(
-                update.record,
-                record_id=record_id or update.record.record_id,
-                key=key,
-                sequence=compute_next_sequence(latest.get(key), update.record.created_at),
-                blob=None if patches is None else await self.write_patches(patches),
-            )
-            checked_keys = await self._replicate_blobs(snapshot, list_live_blobs({key: record}))
-            if update.is_exclusive:
-                checked_keys.append(keys.format_removal_revision_key(name))
-            puts = encode_record_puts(name, record) | {marker_key: b""}
-            if await self.append_to_tail(
+            return None
+        if (update := change.decide(latest)) is None:
+            return None
+        record = msgspec.structs.replace(
+            update.record,
+            record_id=record_id or update.record.record_id,
+            key=key,
+            sequence=compute_next_sequence(latest.get(key), update.record.created_at),
+        )
+        return Update(record, update.is_exclusive)
+
+    def _decide_changes(
+        self, snapshot: LedgerSnapshot, changes: Sequence[Change]
+    ) -> list[Update | Outcome]:
+        """Return for each change its update, its error, or else the latest record of its key."""
+        latest, decisions = LatestRecords(self._compute_latest(snapshot)), list[Update | Outcome]()
+        tail_ids = {record.record_id for record in snapshot.tail.records}
+        for change in changes:
+            try:
+                if update := self._decide_change(change, latest, tail_ids):
+                    latest.replace_record(change.key, update.record)
+                decisions.append(update or latest.get(change.key))
+            except RefbankError as error:
+                decisions.append(error)
+        return decisions
+
+    async def _store_patches(
+        self, snapshot: LedgerSnapshot, change: Change, decision: Update | Outcome
+    ) -> tuple[str | None, list[str]]:
+        has_blob = isinstance(decision, LedgerRecord) and decision.blob is not None
+        if change.patches is not None and (has_blob or isinstance(decision, Update)):
+            return await self._store_blob(snapshot, change.patches)
+        return None, []
+
+    async def update_values(self, changes: Sequence[Change]) -> list[Outcome]:
+        """Return each change's error, or the latest record of its key once that is confirmed.
+
+        Up to MAX_CHANGE_COUNT changes, whose keys differ, share each read, write and replication.
+        """
+        name = self._name
+        marker_keys = [keys.format_record_marker_key(name, change.key) for change in changes]
+        while True:
+            snapshot = await self._read_snapshot(*marker_keys)
+            decisions = await asyncio.to_thread(self._decide_changes, snapshot, changes)
+            store_patches = functools.partial(self._store_patches, snapshot)
+            stored = await gather_or_cancel(map(store_patches, changes, decisions))
+            checked_keys = [key for _, reset_keys in stored for key in reset_keys]
+            outcomes, entries, puts = list[Outcome](), list[LedgerRecord](), dict[str, bytes]()
+            for decision, (blob, _), marker_key in zip(decisions, stored, marker_keys, strict=True):
+                if isinstance(decision, Update):
+                    if decision.is_exclusive:
+                        checked_keys.append(keys.format_removal_revision_key(name))
+                    entries.append(decision := msgspec.structs.replace(decision.record, blob=blob))
+                    puts |= encode_record_puts(name, decision) | {marker_key: b""}
+                    checked_keys.append(marker_key)
+                elif isinstance(decision, LedgerRecord) and decision in snapshot.tail.records:
+                    entries.append(decision)  # Its writer may have crashed.
+                outcomes.append(decision)
+            if not puts or await self.append_to_tail(
                 snapshot,
                 {},
-                [*checked_keys, marker_key],
+                checked_keys,
                 overwrites=puts,
                 needs_version=self._needs_version(snapshot),
             ):
-                await self._archive.replicate_entries([record])
-                return record
+                if entries:
+                    await self._archive.replicate_entries(entries)
+                return outcomes
 
     async def _add_batch(self, records: Sequence[LedgerRecord]) -> None:
         archive, name = self._archive, self._name
@@ -160,8 +224,15 @@ class RecordSet(Ledger):
     # Queries
 
     async def read_latest(self) -> dict[str, LedgerRecord]:
-        """Return the latest record of each key."""
-        return self._compute_latest(await self._read_snapshot())
+        """Return the latest record of each key, which the caller must not change.
+
+        Concurrent calls share one read of the tail, which starts after all of them.
+        """
+
+        async def read_records() -> dict[str, LedgerRecord]:
+            return self._compute_latest(await self._read_snapshot())
+
+        return await _LATEST_READS.setdefault(self._archive, SharedCall()).run_call(read_records)
 
     async def list_records(self, after_version: int, *, audit_only: bool = False) -> RecordList:
         """Return a page of the records that the versions up to `after_version` do not list."""

@@ -25,6 +25,7 @@ from refbank.errors import (
 from refbank.protocol.ledger import Receipt, Removal, compute_contribution_id
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.origins import Origins
+from refbank.protocol.records import LedgerRecord
 from refbank.protocol.removals import UploadRows
 from refbank.protocol.reviews import HeldContribution
 
@@ -48,6 +49,7 @@ class Upload:
     is_approved: bool = False  # by an administrator
     signature: str | None = None  # verified, from its receipt before a restore
     was_held: bool = False  # by a cluster that has lost its review, as its station says
+    audit_record: LedgerRecord | None = None  # It joins the tail together with the upload.
 
     @property
     def is_exempt(self) -> bool:

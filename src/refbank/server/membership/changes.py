@@ -16,6 +16,7 @@ from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
 from refbank.server.archive.entry_copies import EntriesByPartType, get_entry_key
 from refbank.server.cluster import keys
+from refbank.server.cluster.audit_records import Attribution, format_subject
 from refbank.server.cluster.member_history import encode_member_history
 from refbank.server.cluster.orphan_markers import encode_orphan_marker, may_hold_orphans
 from refbank.server.config import format_etcd_urls
@@ -26,6 +27,7 @@ from refbank.server.rejoin.stores import GetMembers
 from refbank.storage.metadata import MetadataStore, TransactionResult
 
 REPAIR_PATH = "/internal/admission/repair"
+NO_ATTRIBUTION = Attribution("unknown")
 _REPAIR_TIMEOUT_SECONDS = 600.0
 _ORPHAN_SEARCH_TIMEOUT_SECONDS = 60.0
 _FULL_DISK_HINT = " (a node that cannot write to its disk counts as down)"
@@ -72,6 +74,29 @@ def _assign_roles(spare: Member, failed: Member) -> Member:
     )
 
 
+def _describe_member(member: Member) -> str:
+    roles = {
+        f"group={member.group}": member.group,
+        "voting": member.is_voter,
+        "scoring": member.scoring,
+    }
+    names = ", ".join(name for name, has_role in roles.items() if has_role) or "spare"
+    return f"node_id={member.node_id} at {member.url} ({names})"
+
+
+def _encode_audit_puts(
+    old: Sequence[Member], new: Sequence[Member], attribution: Attribution
+) -> dict[str, bytes]:
+    old_ids, new_ids = ({member.node_id for member in members} for members in (old, new))
+    changes = [("removed", member) for member in old if member.node_id not in new_ids]
+    changes += [("assigned" if m.node_id in old_ids else "added", m) for m in new if m not in old]
+    puts: dict[str, bytes] = {}
+    for verb, member in changes:
+        subject = format_subject("member", member.node_id)
+        puts |= attribution.encode_puts(subject, "membership", f"{verb} {_describe_member(member)}")
+    return puts
+
+
 class Membership:
     def __init__(
         self,
@@ -93,6 +118,7 @@ class Membership:
     async def _change_members(
         self,
         change: Callable[[list[Member], TransactionResult], Awaitable[list[Member]]],
+        attribution: Attribution,
         revision: int | None = None,
         *,
         has_orphans: bool = False,
@@ -118,6 +144,7 @@ class Membership:
             puts = {
                 keys.MEMBERS: msgspec.json.encode(changed),
                 **encode_member_history(snapshot.records, members, changed),
+                **_encode_audit_puts(members, changed, attribution),
                 keys.CATALOG_CHANGED: b"1",
             }
             removed = [m for m in members if m.group is not None and m not in changed]
@@ -171,9 +198,12 @@ class Membership:
             await self._check_addition(members, assigned)
             return [assigned if member == spare else member for member in members]
 
-        await self._change_members(assign_group, has_orphans=True)
+        attribution = Attribution(spare_id, "its disk may hold orphans")
+        await self._change_members(assign_group, attribution, has_orphans=True)
 
-    async def add_member(self, member: Member, revision: int | None = None) -> None:
+    async def add_member(
+        self, member: Member, revision: int | None = None, attribution: Attribution = NO_ATTRIBUTION
+    ) -> None:
         """List `member`. When its node starts, it catches up and joins etcd by itself."""
         _validate_url(member.url, "url", ("https", "http"))
         validate_name(member.site, "site")
@@ -199,7 +229,7 @@ class Membership:
             await self._check_addition(members, member)
             return [*members, member]
 
-        await self._change_members(insert_member, revision)
+        await self._change_members(insert_member, attribution, revision)
 
     async def _require_complete_copies(self, group: Sequence[Member]) -> None:
         """Return once a majority of `group` holds all of its blobs."""
@@ -294,7 +324,12 @@ class Membership:
             )
 
     async def remove_member(
-        self, node_id: str, revision: int | None = None, *, is_replaced: bool = False
+        self,
+        node_id: str,
+        revision: int | None = None,
+        attribution: Attribution = NO_ATTRIBUTION,
+        *,
+        is_replaced: bool = False,
     ) -> None:
         """`is_replaced` means that the caller adds a node with the same roles next."""
 
@@ -306,7 +341,7 @@ class Membership:
                 await self._prepare_removal(members, removed, snapshot, is_replaced=is_replaced)
             return [member for member in members if member != removed]
 
-        await self._change_members(delete_member, revision)
+        await self._change_members(delete_member, attribution, revision)
         await self.remove_unlisted_etcd_members()
 
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
@@ -333,7 +368,8 @@ class Membership:
                     raise UnavailableError(f"{name} would have no majority with node {spare_id}")
             return swapped
 
-        await self._change_members(swap_members)
+        attribution = Attribution(spare_id, f"the spare replaces node {failed_id}, which is down")
+        await self._change_members(swap_members, attribution)
         await self.remove_unlisted_etcd_members()
 
     async def remove_unlisted_etcd_members(self) -> None:

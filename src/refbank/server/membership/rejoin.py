@@ -24,6 +24,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.transport import Transport
 from refbank.server.cluster import keys
+from refbank.server.cluster.audit_records import Attribution
 from refbank.server.cluster.catalog import decode_epoch
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import run_periodically
@@ -34,7 +35,7 @@ from refbank.server.etcd.node_certificates import KEY_DIGESTS_PATH, NodeCertific
 from refbank.server.etcd.process import ETCD_DIRECTORY_NAME
 from refbank.server.etcd.verification import DIGEST_PATH
 from refbank.server.identity.poller import LATE_PEER_WAIT_SECONDS
-from refbank.server.membership.changes import REPAIR_PATH, Membership
+from refbank.server.membership.changes import NO_ATTRIBUTION, REPAIR_PATH, Membership
 from refbank.server.rejoin.exchange import EXCHANGE_PATH, ProgressExchange
 from refbank.server.rejoin.progress import Progress, StaleDiskError
 from refbank.server.rejoin.sqlite_check import SqliteCheck
@@ -142,13 +143,22 @@ class Rejoin:
         if self._etcd_member is not None and peers.is_slow(peers.member):
             await self._etcd_member.transfer_leadership(peers.list_preferred(self._get_members()))
 
-    async def add_member(self, member: Member, revision: int | None = None) -> None:
-        await self._membership.add_member(member, revision)
+    async def add_member(
+        self, member: Member, revision: int | None = None, attribution: Attribution = NO_ATTRIBUTION
+    ) -> None:
+        await self._membership.add_member(member, revision, attribution)
 
     async def remove_member(
-        self, node_id: str, revision: int | None = None, *, is_replaced: bool = False
+        self,
+        node_id: str,
+        revision: int | None = None,
+        attribution: Attribution = NO_ATTRIBUTION,
+        *,
+        is_replaced: bool = False,
     ) -> None:
-        await self._membership.remove_member(node_id, revision, is_replaced=is_replaced)
+        await self._membership.remove_member(
+            node_id, revision, attribution, is_replaced=is_replaced
+        )
 
     async def replace_with_spare(self, failed_id: str, spare_id: str) -> None:
         await self._membership.replace_with_spare(failed_id, spare_id)

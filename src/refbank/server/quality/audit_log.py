@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from refbank.errors import RefbankError
 from refbank.protocol.audit import AuditEntry, StationEntry
-from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Removal
+from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, ContributionQuery, Removal
 from refbank.protocol.messages import PartType
 from refbank.protocol.records import (
     AuditAction,
@@ -107,6 +107,21 @@ class AuditLog:
         record = create_audit_record(action, author=author, reason=reason, description=description)
         record_id = blake3(msgspec.json.encode((action, description, author))).hexdigest(16)
         await self._add_records(archive, [msgspec.structs.replace(record, record_id=record_id)])
+
+    async def prepare_skipped_review(
+        self, archive: Archive, query: ContributionQuery, row_count: int, author: str
+    ) -> LedgerRecord | None:
+        """Return the record for the upload's transaction. Beside release 0.5.0, store it now."""
+        description = (
+            f"{row_count} rows of station_id={query.station_id}, sequence={query.sequence}"
+        )
+        if archive.coordinator.catalog.feature_level >= FEATURE_LEVEL_0_6:
+            return create_audit_record(
+                "skipped_review", author=author, reason=query.reason, description=description
+            )
+        attribution = Attribution(author, query.reason)
+        await self.record_review(archive, "skipped_review", description, attribution)
+        return None
 
     async def add_station_entries(
         self, archive: Archive, station_id: str, author: str, entries: Sequence[StationEntry]

@@ -5,24 +5,28 @@ from __future__ import annotations
 import asyncio
 import functools
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
-from weakref import WeakKeyDictionary
 
+from refbank.batching import Call
 from refbank.errors import OverloadedError
 from refbank.protocol.messages import Credential
-from refbank.protocol.records import AuditAction, LedgerRecord, create_audit_record
+from refbank.protocol.records import (
+    MAX_CHANGE_COUNT,
+    AuditAction,
+    LatestRecords,
+    LedgerRecord,
+    create_audit_record,
+)
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.features import FeatureLevel
-from refbank.server.concurrency import SingleFlight
-from refbank.server.ingest.record_set import RecordSet, Update
+from refbank.server.concurrency import SharedCall, SingleFlight
+from refbank.server.ingest.record_set import Change, RecordSet, Update
 from refbank.vectors import Vectors
 
 MAX_HOURLY_RECORD_COUNT = 1024
-# Of one part type. Further updates queue, since in a storm all would time out together.
-_CONCURRENT_UPDATE_COUNT = 8
 
 
 class PartTypeRecords:
@@ -30,7 +34,8 @@ class PartTypeRecords:
         self, feature_level: FeatureLevel, rerun_gate: Callable[[str], Coroutine[Any, Any, None]]
     ) -> None:
         self._feature_level, self._rerun_gate = feature_level, rerun_gate
-        self._reruns, self._slots = SingleFlight(), WeakKeyDictionary[Archive, asyncio.Semaphore]()
+        self._reruns, self._writers = defaultdict[str, SharedCall[None]](SharedCall), SingleFlight()
+        self._queues: dict[str, deque[Call[Change, LedgerRecord | None]]] = {}  # by part type ID
         self._counted_hour, self._station_counts = 0.0, Counter[str]()
 
     async def open_for_writing(self, archive: Archive, action: str) -> RecordSet:
@@ -44,11 +49,7 @@ class PartTypeRecords:
 
         Concurrent changes share one write of the catalog, which starts after all of them.
         """
-        if earlier := self._reruns.tasks.get(name):
-            await asyncio.wait([earlier])
-        await asyncio.shield(
-            self._reruns.start_task(name, functools.partial(self._rerun_gate, name))
-        )
+        await self._reruns[name].run_call(functools.partial(self._rerun_gate, name))
 
     def charge_station(self, caller: Credential, record_count: int) -> None:
         """Limit the records of a station, since each is kept for good. Each node counts its own."""
@@ -62,20 +63,43 @@ class PartTypeRecords:
                 )
             self._station_counts[caller.subject] += record_count
 
+    async def _write_changes(self, record_set: RecordSet, part_type_id: str) -> None:
+        """The changes that arrive during one batch form the next, so batches grow with the load."""
+        queue = self._queues[part_type_id]
+        while queue:
+            calls: dict[str, Call[Change, LedgerRecord | None]] = {}
+            while queue and len(calls) < MAX_CHANGE_COUNT and queue[0].argument.key not in calls:
+                if not (call := queue.popleft()).future.done():
+                    calls[call.argument.key] = call
+            outcomes: Sequence[LedgerRecord | Exception | None]
+            try:
+                changes = [call.argument for call in calls.values()]
+                outcomes = await record_set.update_values(changes) if changes else []
+            except Exception as error:
+                outcomes = [error] * len(calls)
+            for call, outcome in zip(calls.values(), outcomes, strict=True):
+                call.finish(outcome)
+        del self._queues[part_type_id]
+
     async def update_value(
         self,
         archive: Archive,
         key: str,
-        decide: Callable[[dict[str, LedgerRecord]], Update | None],
+        decide: Callable[[LatestRecords], Update | None],
         action: str,
         patches: Vectors | None = None,
         needs_rerun: Callable[[], bool] = lambda: True,
         request_id: str | None = None,
     ) -> LedgerRecord | None:
-        """Like `RecordSet.update_value`, and then `rerun_gate` if `needs_rerun`."""
+        """Apply a `Change`, and then `rerun_gate` if `needs_rerun`."""
         record_set = await self.open_for_writing(archive, action)
-        async with self._slots.setdefault(archive, asyncio.Semaphore(_CONCURRENT_UPDATE_COUNT)):
-            record = await record_set.update_value(key, decide, patches, request_id)
+        future: asyncio.Future[LedgerRecord | None] = asyncio.get_running_loop().create_future()
+        queue = self._queues.setdefault(part_type_id := archive.part_type_id, deque())
+        queue.append(Call(Change(key, decide, patches, request_id), future))
+        self._writers.start_task(
+            part_type_id, lambda: self._write_changes(record_set, part_type_id)
+        )
+        record = await future
         if needs_rerun():
             await self.rerun_gate(archive.name)
         return record

@@ -12,6 +12,7 @@ from refbank.protocol import evaluation
 from refbank.protocol.evaluation import DefectThreshold, RegisteredDefect
 from refbank.protocol.messages import Credential
 from refbank.protocol.records import (
+    LatestRecords,
     LedgerRecord,
     StoredDefect,
     StoredThreshold,
@@ -103,15 +104,12 @@ class Registrations:
             station_id=station_id, defect_id=defect_id, patch_count=len(patches), digest=digest
         )
 
-        def decide(latest: dict[str, LedgerRecord]) -> Update | None:
+        def decide(latest: LatestRecords) -> Update | None:
             if (stored := _get_defect(latest, key)) is not None and stored.digest == digest:
                 return None
             if _format_threshold_key(station_id) not in latest:
                 raise ConflictError(f"station_id={station_id!r} must first send its threshold")
-            values = (record.value for record in latest.values() if record.key != key)
-            others = [value for value in values if isinstance(value, StoredDefect)]
-            own_count = 1 + sum(item.station_id == station_id for item in others)
-            count = 1 + sum(not item.is_dismissed for item in others)
+            own_count, count = (1 + latest.count_other_defects(key, i) for i in (station_id, None))
             limits = [
                 (f"station_id={station_id!r}", own_count, evaluation.MAX_STATION_DEFECT_COUNT),
                 (f"part_type={archive.name!r}", count, evaluation.MAX_PART_TYPE_DEFECT_COUNT),

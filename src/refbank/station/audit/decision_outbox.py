@@ -7,8 +7,10 @@ import logging
 import secrets
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
+from refbank.errors import RefbankError
 from refbank.protocol.audit import (
     MAX_STATION_ENTRY_COUNT,
     StationAction,
@@ -39,23 +41,37 @@ class DecisionOutbox:
         except OSError as error:
             logger.error("cannot store the unsent audit entries: %s", error)
 
-    def add_entry(
+    @contextlib.contextmanager
+    def record_decision(
         self, action: StationAction, description: str, attribution: StationAttribution
-    ) -> None:
+    ) -> Iterator[None]:
+        """Store the entry before the block applies the decision, so that no crash omits it.
+
+        No sync sends it during the block, and a RefbankError, which changes nothing, deletes it.
+        """
         entry = StationEntry(
             entry_id=secrets.token_hex(16),
             created_at=time.time(),
             action=action,
-            description=description,
+            description=description.encode(errors="replace").decode(),
             operator=attribution.operator,
             reason=attribution.reason,
         )
-        logger.info("recorded a decision: %s", entry)
         with self._lock:
             self._store_entries([*self._entries, entry])
+            try:
+                yield
+            except RefbankError:
+                self._store_entries([item for item in self._entries if item != entry])
+                raise
+        logger.info("recorded a decision: %s", entry)
+
+    def _get_batch(self) -> list[StationEntry]:
+        with self._lock:
+            return self._entries[:MAX_STATION_ENTRY_COUNT]
 
     def send_entries(self, bank: PartTypeClient, station_id: str) -> None:
-        while batch := self._entries[:MAX_STATION_ENTRY_COUNT]:
+        while batch := self._get_batch():
             bank.client.add_station_entries(
                 bank.part_type, station_id, batch, timeout_seconds=bank.timeout_seconds
             )

@@ -9,6 +9,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -276,6 +277,9 @@ class Calibrator:
         dimension: int,
         min_patch_count: int | None,
         options: CalibrationOptions,
+        record_decision: Callable[[Calibration], AbstractContextManager[None]] = lambda _: (
+            nullcontext()
+        ),
     ) -> Calibration:
         """Replace the held-out parts. After an error, the previous calibration stands."""
         bank = dataclasses.replace(self._bank, timeout_seconds=options.timeout_seconds)
@@ -287,7 +291,8 @@ class Calibrator:
                     + ", wait until they are published, and calibrate again; or override this "
                     "check with allow_young_bank=True"
                 )
-            self._store_calibration(parts, calibration, None)
+            with record_decision(calibration):
+                self._store_calibration(parts, calibration, None)
             if count := parts.count_parts_in_bank():
                 logger.warning(
                     "%d of normal_parts contain bank rows; if they were approved, the threshold "

@@ -132,9 +132,10 @@ $(FREE_THREADED_DIRECTORY)/installed: pyproject.toml
 	touch $@
 
 test-alerts: export PATH := $(PATH):$(CURDIR)/.tools/prometheus/root/usr/bin
-test-alerts:
-	@command -v promtool >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
+test-alerts: install
+	@command -v prometheus >/dev/null || scripts/unpack-debian-package .tools/prometheus prometheus
 	cd tests/monitoring && promtool test rules alert_tests.yml
+	$(BIN)/pytest tests/monitoring/test_grafana_dashboard.py
 
 # Each emulated CPU takes one core and 8 to 15 minutes, so use `make -j3 test-arm`.
 ARM_DIRECTORY ?= .tools/arm

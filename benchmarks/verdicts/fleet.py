@@ -132,9 +132,8 @@ class Fleet:
 async def drive_fleet(cluster, options):
     async with cluster.create_async_client() as client:
         names, fleet = [f"type-{i}" for i in range(options.part_type_count)], Fleet(client)
-        for start in range(0, len(names), 50):
-            batch = names[start : start + 50]
-            await gather_or_cancel(client.create_part_type(name, 16, 1000) for name in batch)
+        for name in names:  # Concurrent creations fail each other's transactions.
+            await client.create_part_type(name, 16, 1000)
         large_count = options.station_count // 3
         tasks = [
             asyncio.create_task(

@@ -32,6 +32,7 @@ from refbank.protocol import (
 )
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.endpoint_trust import ScoringUrlQuery, ScoringUrls
+from refbank.protocol.enrollment import Enrollment
 from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
@@ -290,6 +291,23 @@ OPERATIONS = {
     ),
     "dismiss_defect": Operation(
         "Let the gate ignore a registered defect; return its ID.", str, evaluation.DismissalRequest
+    ),
+    "share_calibration": Operation(
+        "Replace the station's shared calibration; return its ID.", str, Content("An export.")
+    ),
+    "unshare_calibration": Operation("Delete a shared calibration; return the station's ID.", str),
+    "get_calibration_digest": Operation(
+        "Read the digest of a shared calibration. It needs the right to replicate.", str
+    ),
+    "read_calibration": Operation(
+        "Read a page of a shared calibration.",
+        Content(f"Its bytes, {PAGE}."),
+        query=versions.PageQuery,
+    ),
+    "add_enrollment": Operation(
+        "Keep an encrypted bundle for `refbank credential enroll`; return the credential ID.",
+        str,
+        Enrollment,
     ),
     "count_verdicts": Operation(
         "Add up the stations' verdicts of the hours that overlap the time range. group_by has any "

@@ -29,6 +29,7 @@ STATION_CHANGES = {
         "contributions/{contribution_id}/retraction",
         "stations/{station_id}/audit-entries",
         "verdict-queries/{query_id}/answers/{station_id}",
+        "stations/{station_id}/calibration",
         "stations/{station_id}/cancellations",
         "stations/{station_id}/defect-threshold",
         "stations/{station_id}/defects/{defect_id}",

@@ -178,6 +178,10 @@ def test_every_operation_answers_as_described(
     call("send_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("relay_station_report", {"session_id": "a1", "version": 2}, **door, station_id="s1")
     call("list_station_reports", **door)
+    call("share_calibration", b"export", **door, station_id="s1")
+    digest = call("get_calibration_digest", **door, station_id="s1")
+    assert call("read_calibration", **door, station_id="s1", digest=digest) == b"export"
+    call("unshare_calibration", **door, station_id="s1")
     assert call("count_verdicts", **door, group_by="hour,site")["rows"] == []
     call("send_station_report", {"session_id": "a1", "release": "1"}, **door, station_id="s1")
     query = door | {
@@ -199,6 +203,8 @@ def test_every_operation_answers_as_described(
         assert call(operation_id, {"contribution_ids": ["none"]}, **door) == []
 
     issued = call("create_credential", {"role": "reader", "subject": "engineer"})
+    enrollment = {"credential_id": issued["credential"]["credential_id"]}
+    call("add_enrollment", enrollment | {"encrypted_bundle": "A" * 16}, enrollment_id="0" * 64)
     call("revoke_credential", credential_id=issued["credential"]["credential_id"])
     call("list_credentials")
     index = shared_cluster.add_node_bundle(NodeSpec(storage=False))

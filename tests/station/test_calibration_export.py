@@ -4,6 +4,8 @@ import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.protocol.limits import MAX_SHARED_CALIBRATION_COUNT
+from refbank.station.inspection import calibration_export
 from refbank.testing import LocalCluster
 
 
@@ -128,3 +130,40 @@ def test_damaged_file_leaves_the_calibration_as_it_was(line, export_path):
             with pytest.raises(errors.InvalidInputError, match="no intact calibration export"):
                 station.import_calibration(export_path)
         assert station.get_state().calibration == calibration
+
+
+def test_a_new_station_copies_the_calibration_that_another_has_shared(cluster, line, monkeypatch):
+    def open_station(station_id, may_replicate=True):
+        token = line.client.create_credential("station", station_id, may_replicate=may_replicate)
+        return line.open_station(station_id, client=cluster.create_client(token.token))
+
+    line.create_part_type(capacity=1000)
+    line.publish_vectors(line.sample_patches(400))
+    parts = [*line.sample_parts(10), line.sample_patches(20, 5)]
+    with open_station("old") as old, open_station("new") as new:
+        old.calibrate_threshold(line.sample_parts(19), 0.4)
+        with pytest.raises(errors.NotFoundError, match="share_calibration"):
+            new.copy_calibration("old")
+        old.share_calibration()
+        old.calibrate_threshold(line.sample_parts(19), 0.05)
+        old.add_known_defect(parts[-1], defect_id="crack")
+        old.share_calibration()
+        line.publish_vectors(line.sample_patches(50))
+        with open_station("limited", False) as limited, pytest.raises(errors.AuthenticationError):
+            limited.copy_calibration("old")
+        assert new.copy_calibration("old").false_reject_rate == 0.05
+        for part in parts:
+            expected, verdict = old.inspect_part(part), new.inspect_part(part)
+            assert (verdict.outcome, verdict.threshold) == (expected.outcome, expected.threshold)
+        assert new.get_state().known_defects == []
+        with pytest.raises(errors.ConflictError, match="already has a calibration"):
+            new.copy_calibration("old")
+        monkeypatch.setattr(calibration_export, "MAX_SHARED_CALIBRATION_BYTES", 2**20)
+        with pytest.raises(errors.InvalidInputError, match="export_calibration"):
+            new.share_calibration()
+    for index in range(MAX_SHARED_CALIBRATION_COUNT - 1):
+        line.client.share_calibration(line.part_type, f"s{index}", b"%d" % index)
+    with pytest.raises(errors.InvalidInputError, match="unshare_calibration"):
+        line.client.share_calibration(line.part_type, "another", b"export")
+    line.client.unshare_calibration(line.part_type, "old")
+    line.client.share_calibration(line.part_type, "another", b"export")

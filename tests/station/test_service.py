@@ -254,6 +254,21 @@ def test_service_follows_stable_unless_its_file_names_latest(service, line, enco
             assert service.call("/v1/inspect", encode_npy(parts[0]))["version"] == version
 
 
+def test_service_copies_its_first_calibration(cluster, service, line):
+    token = line.client.create_credential("station", "p01-s08", may_replicate=True).token
+    client_config = f"endpoints = {json.dumps(cluster.endpoints)}\ntoken = '{token}'\n"
+    (line.directory / "client.toml").write_text(client_config)
+    line.publish_vectors(line.sample_patches(500))
+    with line.open_station("p01-s07") as source:
+        threshold = source.calibrate_threshold(line.sample_parts(19), 0.05).threshold
+        source.share_calibration()
+    with service.run_process("calibration_source = 'p01-s07'", "sync_interval_seconds = 1"):
+        calibration = line.wait_until(lambda: service.call("/v1/state")["calibration"])
+        assert calibration["threshold"] == threshold
+        service.call("/v1/calibration/share")
+        service.call("/v1/calibration/copy", station_id="p01-s07", status=409)
+
+
 def test_service_uses_tls_with_a_certificate(service, line):
     bundle = LocalCluster(line.directory / "unstarted", 1, tls=True)
     directory = bundle.get_config_path(0).parent

@@ -10,15 +10,20 @@ import typer
 
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, ReasonOption, open_client
 from refbank.cli.output import print_backup_state, print_json, print_records
+from refbank.client.enrollment import redeem_code
+from refbank.concurrency import run_coroutine
 from refbank.deployment.cluster_directory import write_config_file
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import UNLISTED_SUBJECT, list_scoring_urls
+from refbank.protocol.credentials import UNLISTED_SUBJECT, list_scoring_urls, read_claims
+from refbank.protocol.enrollment import ClientBundle
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, IssuedRole
-from refbank.system.files import create_directory, write_file_atomically
+from refbank.system.files import AtomicFile, create_directory, write_file_atomically
 
 application = typer.Typer()
+
+_CONFIG_NAME, _CERTIFICATE_NAME = "client.toml", "ca.crt"
 
 
 def _print_credentials(credentials: Sequence[Credential]) -> None:
@@ -33,6 +38,29 @@ def _print_credentials(credentials: Sequence[Credential]) -> None:
         },
         credentials,
     )
+
+
+def _prepare_directory(directory: Path, certificate: bytes | None) -> None:
+    """Raise unless `_write_bundle` can write. An interrupted run may have left `certificate`."""
+    for path in (directory / _CONFIG_NAME, directory / _CERTIFICATE_NAME):
+        if path.exists() and path.read_bytes() != certificate:
+            raise ConflictError(f"{path} exists; choose another --output-directory")
+    create_directory(directory.absolute())
+    AtomicFile(directory).discard()
+
+
+def _write_bundle(directory: Path, bundle: ClientBundle) -> Path:
+    """Return the path of the configuration."""
+    if bundle.certificate is not None:
+        write_file_atomically(directory / _CERTIFICATE_NAME, bundle.certificate)
+    config = ClientConfig(
+        endpoints=bundle.endpoints,
+        token=bundle.token,
+        ca_certificate=None if bundle.certificate is None else Path(_CERTIFICATE_NAME),
+        site=bundle.site,
+    )
+    write_config_file(directory / _CONFIG_NAME, config)
+    return directory / _CONFIG_NAME
 
 
 @application.command("create")
@@ -60,6 +88,9 @@ def create_credential(
         Path | None,
         typer.Option("--output-directory", "-o", help="For the files.", show_default="./SUBJECT"),
     ] = None,
+    enroll: Annotated[
+        bool, typer.Option("--enroll", help="Print a one-time code instead of writing files.")
+    ] = False,
     reason: ReasonOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -68,22 +99,19 @@ def create_credential(
     if may_replicate is None:
         may_replicate = role == "station"
     directory = output_directory or Path(validate_name(subject, "subject"))
-    config_path, certificate_path = directory / "client.toml", directory / "ca.crt"
+    if enroll and output_directory is not None:
+        raise InvalidInputError("--enroll writes no files, so it excludes --output-directory")
     with open_client(config) as client:
         ca_certificate = read_config_file(config, ClientConfig).ca_certificate
         certificate = ca_certificate.read_bytes() if ca_certificate else None
-        for path in (config_path, certificate_path):
-            if (
-                path.exists() and path.read_bytes() != certificate
-            ):  # An interrupted run leaves that.
-                raise ConflictError(f"{path} exists; choose another --output-directory")
         status = client.get_status()
         members = [node.member for node in status.nodes]
         for name in sorted({*(part_types or ())} - {p.part_type.name for p in status.part_types}):
             typer.echo(f"Note: part_type={name!r} does not exist yet.", err=True)
         if site is not None and site not in (sites := sorted({m.site for m in members})):
             raise InvalidInputError(f"no node has site={site!r}; the sites are {sites}")
-        create_directory(directory.absolute())
+        if not enroll:
+            _prepare_directory(directory, certificate)
         issued = client.create_credential(
             role,
             subject,
@@ -92,27 +120,46 @@ def create_credential(
             site=site,
             reason=reason,
         )
-    if certificate is not None:
-        write_file_atomically(certificate_path, certificate)
-    # An endpoint receives the whole token, and a scoring-only node must not get an administrator's.
-    scoring_urls = [] if role in ("admin", "reviewer") else list_scoring_urls(members, site)
-    listed = [m for m in members if m.url in scoring_urls or not m.is_scoring_only]
-    site_urls = [member.url for member in listed if member.site == site]
-    storage_urls = [m.url for m in members if m.group is not None or m.is_spare]
-    write_config_file(
-        config_path,
-        ClientConfig(
+        # An endpoint receives the whole token, and a scoring-only node must not get an admin's.
+        scoring_urls = [] if role in ("admin", "reviewer") else list_scoring_urls(members, site)
+        listed = [m for m in members if m.url in scoring_urls or not m.is_scoring_only]
+        site_urls = [member.url for member in listed if member.site == site]
+        storage_urls = [m.url for m in members if m.group is not None or m.is_spare]
+        bundle = ClientBundle(
             endpoints=tuple(dict.fromkeys(site_urls + storage_urls)),
             token=issued.token,
-            ca_certificate=ca_certificate and Path(certificate_path.name),
             site=site,
-        ),
-    )
+            certificate=certificate,
+        )
+        if enroll:
+            url = next(n.member.url for n in status.nodes if n.admitted and n.member.group)
+            result = {"url": url, "code": (code := client.create_enrollment(bundle))}
+            hint = (
+                f"Within 7 days, run this once on its PC:\n  refbank credential enroll {url} {code}"
+            )
+        else:
+            result = {"client_config": str(_write_bundle(directory, bundle))}
+            hint = f"The token is in {result['client_config']}; the cluster keeps no copy."
     if as_json:
-        print_json({"credential": issued.credential, "client_config": str(config_path)})
+        print_json({"credential": issued.credential, **result})
     else:
         _print_credentials([issued.credential])
-        print(f"\nThe token is in {config_path}; the cluster keeps no copy.")
+        print(f"\n{hint}")
+
+
+@application.command("enroll")
+def enroll_client(
+    url: Annotated[str, typer.Argument(help="Of any storage node.")],
+    code: Annotated[str, typer.Argument(help="From `create --enroll`.")],
+    directory: Annotated[
+        Path, typer.Option("--output-directory", "-o", help="For the files.")
+    ] = Path(),
+) -> None:
+    """Fetch this PC's client.toml and ca.crt with a one-time code."""
+    _prepare_directory(directory, None)  # A failure afterwards would waste the code.
+    bundle = run_coroutine(redeem_code(url, code))
+    credential, path = read_claims(bundle.token), _write_bundle(directory, bundle)
+    print(f"The token of {credential.role} {credential.subject} is in {path}.")
 
 
 @application.command("list")

@@ -12,6 +12,7 @@ import msgspec
 
 from refbank.client.calls.administration import AdministrationCalls
 from refbank.client.calls.audit import AuditCalls
+from refbank.client.calls.calibrations import CalibrationCalls
 from refbank.client.calls.evaluation import EvaluationCalls
 from refbank.client.calls.extractors import ExtractorCalls
 from refbank.client.calls.orphans import OrphanCalls
@@ -35,6 +36,7 @@ from refbank.storage.blobs import BlobStore
 class AsyncClient(
     EvaluationCalls,
     AuditCalls,
+    CalibrationCalls,
     ExtractorCalls,
     RecordCalls,
     ReviewCalls,

@@ -63,7 +63,7 @@ def format_path(part_type: str, *segments: str | int) -> str:
     return "/".join(["/v1/part-types", validate_name(part_type, "part_type"), *map(str, segments)])
 
 
-def _validate_endpoint(url: str) -> str:
+def validate_endpoint(url: str) -> str:
     """Return `url` without a final slash. It may have the path prefix of a proxy."""
     with contextlib.suppress(ValueError, TypeError):
         if _ENDPOINT_PATTERN.fullmatch(url) and urlsplit(url).port != 0:
@@ -79,7 +79,7 @@ class Connection:
         self, endpoints: Sequence[str], token: str, ca_certificate: Path | str | None
     ) -> None:
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
-        self.endpoints = [_validate_endpoint(url) for url in urls]
+        self.endpoints = [validate_endpoint(url) for url in urls]
         if not urls:
             raise InvalidInputError(f"endpoints={endpoints!r}; expected http:// or https:// URLs")
         if not (token.isascii() and token.strip().isprintable()):

@@ -31,6 +31,7 @@ AuditAction = Literal[
     "defect_removal",
     "deletion",
     "dismissal",
+    "enrollment",
     "evaluation_part_removal",
     "kept_copies",
     "membership",
@@ -85,6 +86,10 @@ class StoredExtractor(msgspec.Struct, frozen=True, kw_only=True, tag="extractor"
     byte_count: int  # of the ONNX model in the record's blob
 
 
+class StoredCalibration(msgspec.Struct, frozen=True, kw_only=True, tag="calibration"):
+    digest: str  # of a station's calibration export, which is the record's blob
+
+
 class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
     record_id: RecordId
     author: str
@@ -94,7 +99,9 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     key: str | None = None
     sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] = 0  # orders the records of one key
     # None deletes the key.
-    value: StoredPart | StoredDefect | StoredThreshold | StoredExtractor | None = None
+    value: (
+        StoredPart | StoredDefect | StoredThreshold | StoredExtractor | StoredCalibration | None
+    ) = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
 
 

@@ -6,6 +6,7 @@ import dataclasses
 import functools
 import logging
 import os
+import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable
@@ -19,6 +20,7 @@ from refbank.client.async_client import AsyncClient
 from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import (
+    ConflictError,
     InvalidInputError,
     OverloadedError,
     RefbankError,
@@ -447,6 +449,41 @@ class Station:
             )
             return components.calibrator.import_calibration(
                 export.read_parts(), dimension, imported, cluster_bank
+            )
+
+    @_defer_close
+    def share_calibration(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        """Store the current calibration in the cluster, for `copy_calibration` at new stations."""
+        components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
+        self._check_open()
+        properties = components.database.read_properties()
+        export = calibration_export.create_shared_export(components.directory, properties)
+        components.binding.check_cluster(timeout_seconds)
+        components.bank.client.share_calibration(
+            self.part_type, self.station_id, export, timeout_seconds=timeout_seconds
+        )
+
+    @_defer_close
+    def copy_calibration(
+        self, station_id: str, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> Calibration:
+        """Take a first calibration from `station_id`, which has called `share_calibration`.
+
+        It is valid only for the same view, lens and lighting. The known defects are not copied.
+        """
+        components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
+        self._check_open()
+        if components.calibrator.threshold is not None:
+            raise ConflictError(
+                f"station_id={self.station_id!r} already has a calibration; replace it with "
+                "calibrate_threshold or import_calibration"
+            )
+        with tempfile.TemporaryFile(dir=components.directory) as file:
+            components.bank.client.download_calibration(
+                self.part_type, station_id, file.write, timeout_seconds=timeout_seconds
+            )
+            return self.import_calibration(
+                file, allow_other_station=True, timeout_seconds=timeout_seconds
             )
 
     @_track_call

@@ -6,7 +6,9 @@ from collections.abc import Collection
 
 from refbank.client.calls.backups import BackupCalls
 from refbank.client.calls.base import create_message, encode_reason
+from refbank.protocol import enrollment
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
+from refbank.protocol.credentials import read_claims
 from refbank.protocol.decision_replies import RevocationReply
 from refbank.protocol.limits import (
     validate_name,
@@ -59,6 +61,21 @@ class AdministrationCalls(BackupCalls):
             message=message,
             query={"site": site, **encode_reason(reason)},
         )
+
+    async def create_enrollment(
+        self, bundle: enrollment.ClientBundle, *, timeout_seconds: float = TIMEOUT
+    ) -> str:
+        """Return a code for `refbank credential enroll`. It fetches `bundle` once, for 7 days."""
+        code = enrollment.create_code()
+        message = enrollment.Enrollment(
+            credential_id=read_claims(bundle.token).credential_id,
+            encrypted_bundle=enrollment.encrypt_bundle(code, bundle),
+        )
+        path = enrollment.ENROLLMENT_PATH.format(
+            enrollment_id=enrollment.derive_enrollment_id(code)
+        )
+        await self._request("PUT", path, str, timeout_seconds, message=message)
+        return code
 
     async def list_credentials(self, *, timeout_seconds: float = TIMEOUT) -> list[Credential]:
         return await self._request("GET", "/v1/credentials", list[Credential], timeout_seconds)

@@ -18,6 +18,7 @@ from refbank.errors import (
     ReviewError,
     UnavailableError,
 )
+from refbank.protocol.enrollment import REDEMPTION_PATH
 from refbank.protocol.identity import CLUSTER_HEADER, CLUSTER_ID_HEADER
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import NO_QUORUM_HEADER, Credential, Member
@@ -28,10 +29,12 @@ from refbank.server.api.audit import AuditApi
 from refbank.server.api.authorization import authorize_call, check_audience, list_own_urls
 from refbank.server.api.backups import DECISION_CALLS, BackupApi, add_backup_state
 from refbank.server.api.body_memory import MemoryBudget, Reservation
+from refbank.server.api.calibrations import CalibrationApi
 from refbank.server.api.channels import ChannelApi
 from refbank.server.api.connections import Connection
 from refbank.server.api.console import adapt_refusal, check_browser_change, read_token
 from refbank.server.api.contributions import ContributionApi
+from refbank.server.api.enrollments import EnrollmentApi
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.evaluation import EvaluationApi
 from refbank.server.api.extractors import ExtractorApi
@@ -244,8 +247,10 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         ChannelApi,
         PartTypeApi,
         AdministrationApi,
+        EnrollmentApi,
         EvaluationApi,
         ExtractorApi,
+        CalibrationApi,
         AuditApi,
         RecordApi,
         BackupApi,
@@ -264,6 +269,13 @@ def create_application(node: Node) -> web.Application:
         response = create_json_response({"status": "ready"})
         if not node.is_ready or node.is_draining:
             response = create_error_response(UnavailableError("the node is not ready"))
+        return _close_if_unauthenticated(request, response)
+
+    async def redeem_enrollment(request: web.Request) -> web.StreamResponse:
+        try:
+            response = await EnrollmentApi(node).redeem_enrollment(request)
+        except RefbankError as error:
+            response = create_error_response(error)
         return _close_if_unauthenticated(request, response)
 
     async def add_cluster_header(_: web.Request, response: web.StreamResponse) -> None:
@@ -291,6 +303,7 @@ def create_application(node: Node) -> web.Application:
         )
     application.on_response_prepare.append(add_cluster_header)
     application.router.add_get("/health", get_health)
+    application.router.add_post(REDEMPTION_PATH, redeem_enrollment)
     application.router.add_route(
         "*", "/{path:.*}", refuse_unknown_path, expect_handler=defer_continue
     )

@@ -37,6 +37,8 @@ from refbank.server.node import Node
 from refbank.server.quality.audit_log import KEPT_ENTRIES_PATH
 from refbank.server.quality.cluster_records import AUDIT_COPIES_PATH
 
+_CREDENTIAL_ACTIONS = ("credential", "enrollment", "revocation")
+
 
 def read_attribution(request: web.Request) -> Attribution:
     reason = parse_parameters(request.query, ReasonQuery).reason
@@ -71,7 +73,7 @@ class AuditApi:
         query = parse_parameters(request.query, AuditQuery)
         entries = await self._log.list_cluster_entries()
         if request[CREDENTIAL_KEY].role != "admin":  # Only that role may list credentials.
-            entries = [item for item in entries if item.action not in ("credential", "revocation")]
+            entries = [item for item in entries if item.action not in _CREDENTIAL_ACTIONS]
         return _create_page(entries, query)
 
     async def list_audit_entries(self, request: web.Request) -> web.Response:

@@ -61,7 +61,7 @@ class Change:
 
     key: str
     decide: Callable[[LatestRecords], Update | None]
-    patches: Vectors | None = None
+    patches: Vectors | memoryview | None = None  # A memoryview is stored as it is.
     request_id: str | None = None
 
 
@@ -97,14 +97,16 @@ class RecordSet(Ledger):
         return self._head_key in snapshot.records and sum(map(len, values)) > MAX_IDLE_TAIL_BYTES
 
     async def _store_blob(
-        self, snapshot: LedgerSnapshot, patches: Vectors
+        self, snapshot: LedgerSnapshot, patches: Vectors | memoryview
     ) -> tuple[str, list[str]]:
         """Store the patches on a majority, which keeps them at least until the next version.
 
         Return their digest, and the keys on which the append that refers to it must be conditional.
         """
         archive, content = self._archive, None
-        if patches.nbytes <= MAX_SMALL_UPLOAD_BYTES:  # It shares its requests and syncs.
+        if isinstance(patches, memoryview):
+            digest = await asyncio.to_thread(archive.store.blobs.write, [patches])
+        elif patches.nbytes <= MAX_SMALL_UPLOAD_BYTES:  # It shares its requests and syncs.
             content = b"".join(encode_contribution(patches, compute_vectors_digest(patches), None))
             digest, write = blake3(content).hexdigest(), DiskWrite([], content=content)
             await archive.batches.write_to_disk(archive.store.blobs, write, is_small=True)

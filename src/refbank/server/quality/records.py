@@ -87,7 +87,7 @@ class PartTypeRecords:
         key: str,
         decide: Callable[[LatestRecords], Update | None],
         action: str,
-        patches: Vectors | None = None,
+        patches: Vectors | memoryview | None = None,
         needs_rerun: Callable[[], bool] = lambda: True,
         request_id: str | None = None,
     ) -> LedgerRecord | None:

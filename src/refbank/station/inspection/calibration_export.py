@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import io
 import shutil
 import zipfile
 import zlib
@@ -16,7 +17,7 @@ import numpy as np
 
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.formats import decode_record
-from refbank.protocol.limits import validate_name
+from refbank.protocol.limits import MAX_SHARED_CALIBRATION_BYTES, validate_name
 from refbank.protocol.part_type_ids import get_part_type_name, parse_generation
 from refbank.station.calibration.calibrator import read_stored_calibration
 from refbank.station.calibration.parts_file import PartsFile, list_intact_paths
@@ -75,11 +76,18 @@ def _omit_first_suffix(part_type_id: str) -> str:
     return name if parse_generation(name, part_type_id) == 1 else part_type_id
 
 
-def _write_export(directory: Path, properties: Properties, output: IO[bytes]) -> Calibration:
+def _write_export(
+    directory: Path, properties: Properties, output: IO[bytes], *, is_shared: bool = False
+) -> Calibration:
     stored = read_stored_calibration(directory)
     if stored is None or not (paths := list_intact_paths(directory, stored[1])):
         raise NotFoundError(f"state_directory={directory} holds no intact calibration")
     calibration, parts, _ = stored
+    if is_shared and (size := paths[0].stat().st_size) > MAX_SHARED_CALIBRATION_BYTES - 2**20:
+        raise InvalidInputError(
+            f"the calibration parts have {size} bytes, and a shared calibration at most "
+            f"{MAX_SHARED_CALIBRATION_BYTES}; copy the file from export_calibration instead"
+        )
     files, defects = DefectFiles(directory), {}
     with zipfile.ZipFile(output, "w") as archive:
         with (
@@ -87,7 +95,7 @@ def _write_export(directory: Path, properties: Properties, output: IO[bytes]) ->
             archive.open(_PARTS_NAME, "w", force_zip64=True) as target,
         ):
             shutil.copyfileobj(source, target, 2**20)
-        for defect_id in files.list_defect_ids():
+        for defect_id in () if is_shared else files.list_defect_ids():
             if (item := files.read_defect(defect_id)) is None:
                 raise InvalidInputError(
                     f"the stored defect_id={defect_id!r} is corrupt; add it again or remove it"
@@ -113,6 +121,12 @@ def export_to_file(directory: Path, properties: Properties, path: Path) -> Calib
         raise InvalidInputError(f"cannot write {path}: its directory does not exist")
     with open_private_file(path, is_spooled=True) as output:
         return _write_export(directory, properties, output)
+
+
+def create_shared_export(directory: Path, properties: Properties) -> bytes:
+    """Omit the known defects. The gate protects them already, and each copy would register them."""
+    _write_export(directory, properties, output := io.BytesIO(), is_shared=True)
+    return output.getvalue()
 
 
 def check_origin(header: ExportHeader, properties: Properties, allow_other_station: bool) -> None:

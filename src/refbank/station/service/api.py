@@ -197,6 +197,20 @@ class StationApi:
             options = msgspec.structs.asdict(query)
             return await self.threads.run_call(self.station.import_calibration, file, **options)
 
+    async def share_calibration(
+        self, _: web.Request, query: messages.TimeoutQuery
+    ) -> messages.Done:
+        """Store the current calibration in the cluster, for new stations of the same view."""
+        await self.threads.run_call(self.station.share_calibration, **msgspec.structs.asdict(query))
+        return messages.Done()
+
+    async def copy_calibration(
+        self, _: web.Request | None, query: messages.CopyQuery
+    ) -> Calibration:
+        """Take a first calibration from a station of the same view, which has shared its own."""
+        options = msgspec.structs.asdict(query)
+        return await self.threads.run_call(self.station.copy_calibration, **options)
+
     async def add_known_defect(
         self, request: web.Request, query: messages.DefectPatchesQuery
     ) -> messages.Done:
@@ -244,8 +258,14 @@ class StationApi:
             self.metrics.last_sync_time.set_to_current_time()
         return result
 
-    async def try_sync(self) -> bool:
-        return (await self.sync_contributions(None, messages.TimeoutQuery())).error is None
+    async def try_sync(self, calibration_source: str | None = None) -> bool:
+        """An uncalibrated station then copies the calibration of `calibration_source`."""
+        result = await self.sync_contributions(None, messages.TimeoutQuery())
+        if calibration_source is not None:
+            state = await self.threads.run_call(self.station.get_state)
+            if state.calibration is None:
+                await self.copy_calibration(None, messages.CopyQuery(station_id=calibration_source))
+        return result.error is None
 
     async def wait_until_ready(
         self, _: web.Request, query: messages.ReadinessQuery
@@ -273,6 +293,8 @@ OPERATIONS = (
     Operation("POST", "/v1/calibrate", StationApi.calibrate_threshold, "parts"),
     Operation("GET", "/v1/calibration", StationApi.export_calibration),
     Operation("PUT", "/v1/calibration", StationApi.import_calibration, "export"),
+    Operation("POST", "/v1/calibration/share", StationApi.share_calibration),
+    Operation("POST", "/v1/calibration/copy", StationApi.copy_calibration),
     Operation("PUT", "/v1/known-defects/{defect_id}", StationApi.add_known_defect, "patches"),
     Operation("DELETE", "/v1/known-defects/{defect_id}", StationApi.remove_known_defect),
     Operation("POST", "/v1/known-defects/{defect_id}/override", StationApi.override_known_defect),

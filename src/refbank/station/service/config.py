@@ -35,8 +35,11 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     certificate: Path | None = None
     private_key: Path | None = None
     sync_interval_seconds: Annotated[float, Meta(ge=1, le=7 * 86_400)] = 3600.0
+    calibration_source: str | None = None  # the ID of a station that shares its calibration
 
     def __post_init__(self) -> None:
+        if self.calibration_source is not None:
+            validate_name(self.calibration_source, "calibration_source")
         if (self.certificate is None) != (self.private_key is None):
             raise ValueError("certificate and private_key must be set together")
         if self.certificate is None and not _is_loopback(self.listen_host):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import shutil
@@ -80,7 +81,13 @@ async def _serve_until_stopped(apis: list[StationApi], config: ServiceConfig) ->
     )
     await runner.setup()
     syncing = [
-        asyncio.create_task(run_syncs(api.try_sync, config.sync_interval_seconds)) for api in apis
+        asyncio.create_task(
+            run_syncs(
+                functools.partial(api.try_sync, config.calibration_source),
+                config.sync_interval_seconds,
+            )
+        )
+        for api in apis
     ]
     try:
         ssl_context = _create_ssl_context(config)

@@ -74,6 +74,10 @@ class ImportQuery(TimeoutQuery, frozen=True, kw_only=True):
     allow_other_station: bool = False
 
 
+class CopyQuery(TimeoutQuery, frozen=True, kw_only=True):
+    station_id: str
+
+
 class WithdrawalQuery(TimeoutQuery, frozen=True, kw_only=True):
     batch_id: int
     reason: str = DEFAULT_WITHDRAWAL_REASON

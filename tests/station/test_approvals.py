@@ -102,7 +102,7 @@ def test_format_4_opens_with_undecodable_values_and_lists_its_quarantined_copies
         DROP TABLE upload_rows; DROP TABLE incomplete_batches; DROP TABLE row_withdrawals;
         DROP TABLE batch_digests; DROP TABLE IF EXISTS untimed_batches; DELETE FROM fingerprints;
         ALTER TABLE withdrawals DROP last_batch_id; ALTER TABLE withdrawals DROP needs_cancellation;
-        ALTER TABLE approvals DROP operator;
+        ALTER TABLE approvals DROP operator; ALTER TABLE approvals DROP image_url;
         UPDATE properties SET encoded = json_set(
             json_remove(CAST(encoded AS TEXT), '$.has_listed_incomplete_batches'),
             '$.extractor_id', 50, '$.spent_at', NULL);

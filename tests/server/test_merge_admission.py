@@ -269,6 +269,17 @@ def test_fewer_bytes_are_admitted_if_all_may_enter_the_bank(capacity, expected_c
     assert len(admit_uploads(MergeContext(part_type, 0, 8), uploads)) == expected_count
 
 
+async def test_an_upload_whose_merge_would_not_fit_the_disks_is_refused(monkeypatch):
+    monkeypatch.undo()  # of `ignore_disk_space`
+    monkeypatch.setattr("refbank.server.admission.merge_space.measure_free_bytes", lambda *_: 10**6)
+    group = Group(CLUSTERED)
+    await group.admit_upload("p0", "small", 10)
+    with pytest.raises(OverloadedError, match="have 1 MB for uploads"):
+        group.backlog.check_admission(group._archives["p0"], "large", 4000)
+    with pytest.raises(OverloadedError, match="have 1 MB for uploads"):
+        await group.admit_upload("p0", "large", 4000)
+
+
 async def test_an_hour_of_all_part_types_is_admitted_at_once():
     group = Group(CLUSTERED, 5)
     for name in group.names[1:]:

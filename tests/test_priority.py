@@ -57,6 +57,22 @@ def test_a_saturated_line_does_not_starve_background_work(gate, clock):
     assert run_parts(gate, clock, 50, 20) == 1
 
 
+def test_loader_pauses_for_a_live_part_but_does_not_starve(gate, clock, monkeypatch):
+    def advance_clock(seconds):
+        clock.now += seconds
+
+    monkeypatch.setattr(priority, "_gate", gate)
+    monkeypatch.setattr(priority, "time", SimpleNamespace(sleep=advance_clock))
+    priority.yield_to_live_parts()
+    assert clock.now == 0
+    with gate.enter_live():
+        priority.yield_to_live_parts()
+        assert 1 <= clock.now < 1.1  # It has used up the credit, and the part still runs.
+    clock.now = 2.0
+    priority.yield_to_live_parts()
+    assert clock.now == 2
+
+
 def test_only_low_priority_threads_pause_before_a_kernel(monkeypatch):
     rows, threads = np.random.default_rng(0).normal(size=(100, 16)), set()
     monkeypatch.setattr(priority, "yield_to_live_parts", lambda: threads.add(current_thread()))

@@ -215,8 +215,10 @@ def test_a_recovery_of_an_unprotected_part_type_stops_no_line(
             station.sync_contributions()
             recover_snapshot(cluster, tmp_path / "snapshot")
             line.client = cluster.create_client()
-            wait_until(lambda: station.inspect_part(part).outcome == "pass", 120)
-            assert station.inspect_part(part).version > lost_version
+            verdict = wait_until(
+                lambda: (verdict := station.inspect_part(part)).outcome == "pass" and verdict, 120
+            )
+            assert verdict.version > lost_version
             version = line.publish_vectors(line.sample_patches(10))
             if has_backup:
                 assert line.client.get_channel(name).version < version
@@ -244,8 +246,9 @@ def test_a_station_shows_that_a_restore_has_lost_a_protection(
     with pytest.raises(subprocess.CalledProcessError):  # The backup lacks it too.
         clusters.run_command("restore", "backup", "--decisions-only")
     assert line.client.get_channel(name).version == stable
+    version = line.client.wait_until_published(receipt)
     channel = line.client.set_promotion_policy(name, "auto")
-    assert channel.version >= line.client.wait_until_published(receipt)
+    assert channel.version >= version
     assert not channel.is_suspended
 
 

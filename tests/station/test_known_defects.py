@@ -82,7 +82,9 @@ def test_nothing_passes_until_the_named_contribution_is_retracted(scene, line, s
 
         def list_subjects():
             problems = line.client.get_status().problems
-            problems = [p for p in problems if p.kind != "station_not_inspecting"]
+            # How often `wait_for_version` has inspected the defect decides on the second kind.
+            ignored_kinds = {"station_not_inspecting", "reject_rate_jump"}
+            problems = [p for p in problems if p.kind not in ignored_kinds]
             return {
                 p.kind: p.subject for p in problems if p.subject.startswith(line.part_type + "/")
             }

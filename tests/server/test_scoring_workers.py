@@ -197,6 +197,8 @@ def test_no_wake_up_is_lost_when_a_core_is_left_free(node):
 def test_parts_of_a_prepared_bank_allocate_no_workspace(node, monkeypatch):
     monkeypatch.setattr(workspace.WORKSPACE_RESERVE, "sizes", workspace.WorkspaceReserve.sizes)
     monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
+    # A search on top of a delayed one would need a further workspace.
+    monkeypatch.setattr(fair_queue.FairQueue, "claim_urgent_work", lambda *_: None)
     node.start(3)
     node.indexes = [ExactIndex.build(np.random.default_rng(3).random((20_000, 16), np.float32))]
     prepare_indexes(node.indexes)

@@ -4,6 +4,7 @@ import contextlib
 import random
 from collections import Counter
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -17,11 +18,12 @@ from refbank.protocol.verdicts import (
     FleetVerdict,
     QueryRequest,
     Tally,
+    TrailExtent,
 )
 from refbank.server.verdicts import answers
 from refbank.server.verdicts.aggregation import aggregate_counts
 from refbank.server.verdicts.jumps import find_jump_problems
-from refbank.server.verdicts.store import CountStore, get_retained_hours
+from refbank.server.verdicts.store import HOUR_LIMIT, CountStore, StationHours, get_retained_hours
 from refbank.server.verdicts.table import CountTable, StationTallies
 
 HOUR = 24 * 20_000
@@ -88,7 +90,7 @@ def test_old_hours_and_deleted_part_types_expire(open_store):
     store.delete_expired(get_retained_hours(HOUR + 24), ())
     assert count_passes(store, "hour") == {(3600 * HOUR,): 1}
     store.delete_expired(HOURS, {"door"})
-    assert (count_passes(store, ""), store.read_last_hours("door")) == ({}, {})
+    assert (count_passes(store, ""), store.read_station_hours("door")) == ({}, {})
 
 
 def test_the_budget_removes_the_oldest_details_and_keeps_the_totals(open_store):
@@ -170,8 +172,9 @@ def test_a_query_says_why_each_answer_may_be_incomplete(monkeypatch):
     now = 3600.0 * HOUR
     reports = list(map(create_report, ["full", "evicted", "shared", "shared", "large", "slow"]))
     reports += [create_report("old", None), create_report("closed", is_closed=True)]
-    last_hours, counts = {"gone": HOUR - 2, "unreported": HOUR}, {"full": 3, "evicted": 2}
-    query = answers.QueryAnswers(QueryRequest(), counts, last_hours, reports, now)
+    hours = {"gone": StationHours(0, HOUR - 2), "unreported": StationHours(HOUR_LIMIT, HOUR)}
+    counts = {"full": 3, "evicted": 2}
+    query = answers.QueryAnswers(QueryRequest(), counts, hours, reports, now)
     for station_id, *page in [
         ("full", "a", 0, 2, False),
         ("full", "a", 0, 2, False),
@@ -196,3 +199,33 @@ def test_a_query_says_why_each_answer_may_be_incomplete(monkeypatch):
         assert not query.is_complete
         query.add_page(station_id, create_page(station_id, "b", 0, 0), 2**20)
     assert query.is_complete
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize(
+    ("fields", "has_gap"),
+    [
+        ({"part_id": "A-1"}, True),
+        ({"since": 3600.0 * HOUR + 100, "until": 3600.0 * HOUR + 200}, True),
+        ({"version": 7}, True),
+        ({"version": 8}, False),
+        ({"part_id": "A-1", "since": 3600.0 * HOUR + 901}, False),
+    ],
+)
+def test_a_station_is_named_if_the_query_reaches_before_its_records(
+    open_store, is_replaced, fields, has_gap
+):
+    store = open_store("store")
+    items = [create_item(name, HOUR, 7, 1) for name in ("lost", "whole")]
+    store.add_tallies([*items, create_item("lost", HOUR - is_replaced, 6, 1)], HOUR)
+    hours = store.read_station_hours("door")
+    query = answers.QueryAnswers(QueryRequest(**fields), {}, hours, [], 3600.0 * HOUR)
+    for name in ("lost", "whole"):
+        has_evicted = name == "lost" and not is_replaced
+        extent = TrailExtent(
+            oldest_at=3600.0 * HOUR + 900, oldest_version=7, has_evicted=has_evicted
+        )
+        query.add_page(
+            name, msgspec.structs.replace(create_page(name, "a", 0, 0), extent=extent), 2**20
+        )
+    assert [item.error is not None for item in query.list_stations()] == [has_gap, False]

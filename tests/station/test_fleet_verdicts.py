@@ -13,7 +13,7 @@ import pytest
 from refbank import errors
 from refbank.cli.main import main
 from refbank.protocol.csv_records import encode_csv
-from refbank.protocol.verdicts import VerdictFilter
+from refbank.protocol.verdicts import TrailExtent, VerdictFilter
 from refbank.release import RELEASE
 from refbank.server.verdicts.store import FILE_NAME
 from refbank.station import reports
@@ -77,6 +77,17 @@ def test_tallies_stay_until_they_are_confirmed_also_through_a_failed_write(tmp_p
         trail.add_record(create_record(1))
         assert wait_until(trail.read_tallies).last_sequence > sequence
         assert read_totals(trail)[1][:3] == [1, 0, 0]
+
+
+def test_the_extent_shows_an_eviction(tmp_path):
+    path = tmp_path / store.AUDIT_FILE_NAME
+    assert store.read_extent(path) == TrailExtent()
+    with contextlib.closing(store.AuditWriter(path, "door", store.MIN_BUDGET_BYTES)) as writer:
+        writer.append_records([create_record(0, version=None), create_record(50)])
+        assert store.read_extent(path) == TrailExtent(oldest_at=1.8e9, oldest_version=2)
+        writer.append_records([create_record(index) for index in range(51, 5000)])
+    extent = store.read_extent(path)
+    assert extent.has_evicted and extent.oldest_at > 1.8e9 and extent.oldest_version > 2
 
 
 def test_text_stays_text_in_csv():

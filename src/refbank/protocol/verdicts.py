@@ -140,13 +140,23 @@ class FleetVerdict(msgspec.Struct, frozen=True, kw_only=True):
     reason: Annotated[str, Meta(max_length=MAX_VERDICT_REASON_LENGTH)] | None
 
 
-class AnswerPage(msgspec.Struct, frozen=True, kw_only=True):
+class TrailExtent(msgspec.Struct, frozen=True, kw_only=True):
+    """How far back a station's stored verdicts reach."""
+
+    oldest_at: float | None = None  # None if it has none
+    oldest_version: int | None = None  # Earlier verdicts had no higher one.
+    has_evicted: bool = False
+    dropped_count: _Index = 0  # of the verdicts that its failing disk has lost since it was opened
+
+
+class AnswerPage(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """A part of one station's answer. Only the next `index` of an answer has an effect."""
 
     answer_id: _Token  # random for each attempt
     index: _Index
     is_last: bool
     verdicts: Annotated[tuple[FleetVerdict, ...], Meta(max_length=MAX_PAGE_VERDICT_COUNT)]
+    extent: TrailExtent = TrailExtent()  # of the last page
 
 
 class StationAnswer(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -19,7 +20,9 @@ from refbank.protocol.verdicts import (
     CountRow,
     QueryRequest,
     StationAnswer,
+    TrailExtent,
 )
+from refbank.server.verdicts.store import HOUR_LIMIT, StationHours
 
 MAX_ANSWER_BYTES = 2**28  # of one query
 _MAX_PAGE_COUNT = 200_000  # of one query
@@ -54,11 +57,28 @@ def count_reported_verdicts(request: QueryRequest, rows: Iterable[CountRow]) -> 
     return counts
 
 
+def _describe_gap(request: QueryRequest, extent: TrailExtent, first_hour: int) -> str | None:
+    """Say why the station's records may not cover `request`. Its counts begin in `first_hour`."""
+    if extent.dropped_count:
+        return f"its disk has failed to store {extent.dropped_count} verdicts"
+    if (oldest_at := extent.oldest_at) is None:
+        return (
+            None if first_hour == HOUR_LIMIT else "it has lost its verdicts, or its PC was replaced"
+        )
+    has_lost_older = extent.has_evicted or first_hour < oldest_at // HOUR_SECONDS
+    is_later_version = (extent.oldest_version or math.inf) < (request.version or 0)
+    if not has_lost_older or is_later_version or oldest_at < (request.since or 0):
+        return None
+    start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(min(max(oldest_at, 0), 2**36)))
+    return f"it has evicted its verdicts up to {start}, or its PC was replaced then"
+
+
 @dataclass
 class _Answer:
     page_count: int = 0
     verdict_count: int = 0
     is_complete: bool = False
+    gap: str | None = None
 
 
 @dataclass
@@ -72,12 +92,13 @@ class QueryAnswers:
         self,
         request: QueryRequest,
         reported_counts: Mapping[str, int],
-        last_hours: Mapping[str, int],
+        station_hours: Mapping[str, StationHours],
         reports: Iterable[ReceivedReport],
         now: float,
     ) -> None:
         """A recently active station without a report is awaited, since the collector may be new."""
         self.request, self._reported_counts = request, reported_counts
+        self._first_hours = {key: hours.first_hour for key, hours in station_hours.items()}
         self.pages: list[msgspec.Raw] = []
         self.byte_count = self._verdict_count = 0
         self._answers = defaultdict[str, dict[str, _Answer]](dict)  # by station and answer ID
@@ -89,7 +110,7 @@ class QueryAnswers:
                 station.cause = "it runs release 0.5.0 or an earlier one"
             elif not report.is_closed and now - received.received_at < _SILENCE_SECONDS:
                 station.awaited_count += 1
-        for station_id, hour in last_hours.items():
+        for station_id, (_, hour) in station_hours.items():
             stations.setdefault(station_id, _Station(int(hour + 1 >= now // HOUR_SECONDS)))
         self._stations = {k: v for k, v in stations.items() if request.selects_station(k)}
         self._awaited_ids = {k for k, v in self._stations.items() if v.awaited_count}
@@ -127,7 +148,10 @@ class QueryAnswers:
         self.byte_count += len(encoded)
         self._verdict_count += len(page.verdicts)
         self._answers[station_id][page.answer_id] = _Answer(
-            page.index + 1, answer.verdict_count + len(page.verdicts), page.is_last
+            page.index + 1,
+            answer.verdict_count + len(page.verdicts),
+            page.is_last,
+            _describe_gap(self.request, page.extent, self._first_hours.get(station_id, HOUR_LIMIT)),
         )
         if self._has_answered(station_id):
             self._awaited_ids.discard(station_id)
@@ -137,9 +161,9 @@ class QueryAnswers:
     def _find_error(self, station_id: str) -> str | None:
         answers = self._answers[station_id].values()
         if self._has_answered(station_id):
-            count = sum(answer.verdict_count for answer in answers if answer.is_complete)
-            if count >= self._reported_counts.get(station_id, 0):
-                return None
+            complete = [answer for answer in answers if answer.is_complete]
+            if sum(a.verdict_count for a in complete) >= self._reported_counts.get(station_id, 0):
+                return next(filter(None, (answer.gap for answer in complete)), None)
             return "it has evicted or lost some of these verdicts, or its PC was replaced"
         if station_id in self._refused_ids:
             return f"its answer exceeds the limit of the list's size; {_LIMIT_ADVICE}"

@@ -121,13 +121,13 @@ class VerdictQueries:
             counts = count_reported_verdicts(request, result.rows)
         else:  # The counts have no part IDs, but they name the stations.
             await self._counter.update_hours(part_type_id, None, None)
-        last_hours = await self._counter.run_store_call(CountStore.read_last_hours, part_type_id)
+        hours = await self._counter.run_store_call(CountStore.read_station_hours, part_type_id)
         if (query_id := f"{token}-{self._peers.member.node_id}") not in self._queries:
             if len(self._queries) >= _MAX_QUERY_COUNT:
                 raise OverloadedError(
                     f"{_MAX_QUERY_COUNT} verdict queries already run on this node"
                 )
-            answers = QueryAnswers(request, counts, last_hours, reports, time.time())
+            answers = QueryAnswers(request, counts, hours, reports, time.time())
             self._queries[query_id] = _Query(part_type_id, answers, deadline)
             self.changed.notify()
         return query_id

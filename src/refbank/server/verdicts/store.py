@@ -10,7 +10,7 @@ import sqlite3
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -38,7 +38,8 @@ CREATE TABLE IF NOT EXISTS hours (
     by_site BLOB, by_version BLOB, details BLOB
 );
 CREATE TABLE IF NOT EXISTS stations (
-    number INTEGER, station_id TEXT, last_hour INTEGER NOT NULL, PRIMARY KEY (number, station_id)
+    number INTEGER, station_id TEXT, first_hour INTEGER NOT NULL, last_hour INTEGER NOT NULL,
+    PRIMARY KEY (number, station_id)
 ) WITHOUT ROWID;
 """
 
@@ -50,6 +51,11 @@ class StoredHour(msgspec.Struct, frozen=True, array_like=True):
     by_site: bytes | None  # Both summaries are None for a small table.
     by_version: bytes | None
     details: bytes | None  # by series and version; None once the budget has removed them
+
+
+class StationHours(NamedTuple):
+    first_hour: int  # with verdicts; HOUR_LIMIT without any
+    last_hour: int  # in which it was active
 
 
 def get_retained_hours(current_hour: int) -> range:
@@ -127,11 +133,15 @@ class CountStore:
             tables = [CountTable.decode(old.details)] if old and old.details else []
             self._write_hour(number, _encode_hour(hour, merge_tables([*tables, table])), old)
 
-    def _add_stations(self, number: int, station_ids: Iterable[str], hour: int) -> None:
+    def _add_stations(
+        self, number: int, station_ids: Iterable[str], first_hour: int, last_hour: int
+    ) -> None:
         self._connection.executemany(
-            "INSERT INTO stations VALUES (?, ?, ?) ON CONFLICT (number, station_id) DO UPDATE "
-            "SET last_hour = excluded.last_hour WHERE last_hour < excluded.last_hour",
-            ((number, station_id, hour) for station_id in station_ids),
+            "INSERT INTO stations VALUES (?, ?, ?, ?) ON CONFLICT (number, station_id) DO UPDATE "
+            "SET first_hour = min(first_hour, excluded.first_hour), "
+            "last_hour = max(last_hour, excluded.last_hour) "
+            "WHERE excluded.first_hour < first_hour OR excluded.last_hour > last_hour",
+            ((number, station_id, first_hour, last_hour) for station_id in station_ids),
         )
 
     def add_tallies(self, items: Iterable[StationTallies], current_hour: int) -> None:
@@ -141,10 +151,12 @@ class CountStore:
         with self._connection:
             for item in items:
                 number = self._add_part_type(item.part_type_id)
-                self._add_stations(number, [item.station_id], current_hour)
+                first_hour = HOUR_LIMIT
                 for tally in item.tallies:
                     if tally.hour in retained_hours:
                         groups[number, tally.hour].append((item, tally))
+                        first_hour = min(first_hour, tally.hour)
+                self._add_stations(number, [item.station_id], first_hour, current_hour)
             for (number, hour), tallies in groups.items():
                 self._merge_table(number, hour, CountTable.from_tallies(tallies))
 
@@ -156,7 +168,8 @@ class CountStore:
                 old = self._read_hour(number, new.hour)
                 if new.details is not None and (old is None or old.details is not None):
                     self._merge_table(number, new.hour, table := CountTable.decode(new.details))
-                    self._add_stations(number, {source[0] for source in table.sources}, new.hour)
+                    station_ids = {source[0] for source in table.sources}
+                    self._add_stations(number, station_ids, new.hour, new.hour)
                 elif old is None or (new.part_count, new.checksum) > (old.part_count, old.checksum):
                     self._write_hour(number, new, old)
 
@@ -185,10 +198,10 @@ class CountStore:
         number = self._get_number(part_type_id)
         yield from self._select_hours(f"coalesce({column}, details)", number, hours, "DESC")
 
-    def read_last_hours(self, part_type_id: str) -> dict[str, int]:
-        """Return the last hour in which each station was active."""
-        statement = "SELECT station_id, last_hour FROM stations WHERE number = ?"
-        return dict(self._execute(statement, (self._get_number(part_type_id),)))
+    def read_station_hours(self, part_type_id: str) -> dict[str, StationHours]:
+        statement = "SELECT station_id, first_hour, last_hour FROM stations WHERE number = ?"
+        rows = self._execute(statement, (self._get_number(part_type_id),))
+        return {station_id: StationHours(*hours) for station_id, *hours in rows}
 
     def _delete_hours(self, number: int, stop_hour: int) -> None:
         rows = self._select_hours("checksum", number, range(stop_hour)).fetchall()

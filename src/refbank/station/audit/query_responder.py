@@ -64,7 +64,8 @@ class QueryResponder:
             ):
                 yield AnswerPage(answer_id=answer_id, index=index, is_last=False, verdicts=verdicts)
                 index += 1
-        yield AnswerPage(answer_id=answer_id, index=index, is_last=True, verdicts=())
+        extent = self._trail.read_extent()  # after the scan, during which eviction goes on
+        yield AnswerPage(answer_id=answer_id, index=index, is_last=True, verdicts=(), extent=extent)
 
     def _answer_query(self, query: StationQuery) -> None:
         try:

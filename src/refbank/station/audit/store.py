@@ -11,7 +11,7 @@ import msgspec
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
-from refbank.protocol.verdicts import MAX_TALLY_COUNT, Tally, TallyBatch, VerdictFilter
+from refbank.protocol.verdicts import MAX_TALLY_COUNT, Tally, TallyBatch, TrailExtent, VerdictFilter
 from refbank.station.audit.records import VerdictRecord
 from refbank.station.audit.tallies import TallyCounter
 from refbank.station.sqlite_reads import confirm_corruption, read_database
@@ -158,6 +158,19 @@ def read_id_range(path: Path) -> range:
     )
     first, last = next(iter(_run_query(path, statement)), (None, None))
     return range(first or 1, (last or 0) + 1)
+
+
+def read_extent(path: Path) -> TrailExtent:
+    statement = (
+        "SELECT json_extract(record, '$.version') AS version FROM verdicts "
+        "WHERE version IS NOT NULL ORDER BY record_id LIMIT 1"
+    )
+    oldest = read_records(path, None, 1, newest_first=False)
+    return TrailExtent(
+        oldest_at=oldest[0].inspected_at if oldest else None,
+        oldest_version=next((row[0] for row in _run_query(path, statement)), None),
+        has_evicted=read_id_range(path).start > 1,
+    )
 
 
 def read_matching_records(

@@ -17,7 +17,7 @@ import msgspec
 
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.forks import run_sqlite_call
-from refbank.protocol.verdicts import TallyBatch, VerdictFilter
+from refbank.protocol.verdicts import TallyBatch, TrailExtent, VerdictFilter
 from refbank.station.audit.crash_log import CrashLog, read_unstored_records
 from refbank.station.audit.listing import VerdictPage, read_page, scan_records
 from refbank.station.audit.records import VerdictRecord
@@ -26,6 +26,7 @@ from refbank.station.audit.store import (
     MIN_BUDGET_BYTES,
     AuditWriter,
     NumberedRecord,
+    read_extent,
     read_tallies,
 )
 from refbank.station.disk_worker import DiskWorker, StalledDiskError
@@ -120,6 +121,9 @@ class AuditTrail:
     ) -> Iterator[list[NumberedRecord]]:
         queued = self._flush_queue(_FLUSH_TIMEOUT_SECONDS)
         return scan_records(self._path.parent, selection, batch_size, None, queued)
+
+    def read_extent(self) -> TrailExtent:
+        return msgspec.structs.replace(read_extent(self._path), dropped_count=self.dropped_count)
 
     def has_unreported_records(self) -> bool:
         return self._stored_count + len(self._queue) > self._reported_count

@@ -182,11 +182,11 @@ def test_counts_a_jump_and_the_containment_list_survive_the_loss_of_nodes(
 
         for index in range(3):  # The closed station repeats nothing.
             cluster.kill_node(index)
-            assert has_exact_counts()
+            wait_until(has_exact_counts)
             shutil.rmtree(directory := cluster.get_data_directory(index))
             cluster.start_node(index)
             wait_until(lambda: all(node.admitted for node in client.get_status().nodes), 120)
-            wait_until(lambda path=directory / FILE_NAME: has_stored_counts(path), 120)
+            wait_until(lambda d=directory: count_stored_parts(d / FILE_NAME) == len(inspected))
         inspect_parts(stations[1], 3)
         wait_until(has_exact_counts)
         result = client.list_verdicts(name, part_id=inspected[-1][1], station_pattern="p*")
@@ -196,10 +196,10 @@ def test_counts_a_jump_and_the_containment_list_survive_the_loss_of_nodes(
             relayed_client.list_verdicts(name)
 
 
-def has_stored_counts(path):
+def count_stored_parts(path):
     with (
         contextlib.suppress(sqlite3.OperationalError),
         contextlib.closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as connection,
     ):
-        return connection.execute("SELECT count(*) FROM hours").fetchone()[0]
+        return connection.execute("SELECT sum(part_count) FROM hours").fetchone()[0]
     return 0

@@ -9,7 +9,6 @@ settled ones.
 
 **Operations**
 
-- In a flood of uploads, merges wait up to 60 s, and a restart begins that wait again.
 - Seen in single runs: a worse p99 while stations connect and during a divided merge; one run of
   `benchmarks.uploads.rate` that ended without output; two log lines about a lost quorum in a storm.
 - Seen once, at a load average of 590, and not examined: the short campaigns of disk and connection regressions failed.

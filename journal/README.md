@@ -115,6 +115,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Outlying calibration parts](station-outliers.md)
 - [Scoring on a replica at the station](station-replicas.md)
 - [Reports from stations, and shared IDs](station-reports.md)
+- [The fleet's verdicts](fleet-verdicts.md)
+- [Setting up a station without copying files](station-enrollment.md)
 - [A retracted defect never returns](station-retractions.md)
 - [The station service and the audit trail](station-service.md)
 - [The station's durable state, and a summary of 5.76M patches in bounded memory](station-state.md)

@@ -21,6 +21,8 @@ comparisons are from reasoning, except where a figure is given.
 | Two writers of one key? | Each is conditional on a marker key. Near a limit, also on every other record | Always conditional on all records: n concurrent writers make n^2 attempts. Never: both get a confirmation, and one is lost |
 | Are patches permanent? | No: kept until their record is replaced | Permanent blobs are packed and never freed, so adding and removing parts would have no limit. Backups do keep them all, since the follower writes without the lock that pruning needs |
 | Credentials, and changes to a part type? | The same record, in the change's own transaction, with entry copies on the voters | They must outlive a part type. A hidden part type would have to be left out of every listing, and the catalog reaches scoring-only nodes |
+| Member changes, and `skip_review`? | In the change's own transaction | Afterwards, the new members may lack a quorum, or the node may crash |
+| A station's decision? | Its entry is stored first, and deleted if the decision is refused | Stored afterwards, a crash omits it. Now a crash can list a decision that did not apply |
 | Is the audit log stored twice? | No, it is a view of records and removals | Copying each removal into an entry doubles stations' withdrawals |
 | The operator of an approval? | In the origins of its rows | An entry for each would be about 500,000 an hour at 7,200 stations |
 
@@ -47,4 +49,4 @@ since the client asks for each one.
 - Deleting a part type keeps only the newest 1,000 entries of its ledger, since they move to the metadata
   store. Keeping all needs a blob store for the cluster itself.
 - A node remembers the ID of every record, about 130 bytes each.
-- Member changes are not in the log: the new members may lack a quorum just when the entry is due.
+- `cluster recover` changes the members while the nodes are down, and leaves no entry.

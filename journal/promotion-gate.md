@@ -59,10 +59,24 @@ of that row come from this promotion.
   out after 18,000 defects. It is now the last 64, and a node runs 8 updates of a part type at a time.
 - A station that takes images named no extractor in its registrations, so all were refused.
 
+## Registering in groups
+
+Three nodes on two to six busy cores registered only 20 to 40 defects a second for one part type. With
+`python -m benchmarks.verdicts.fleet defects`, three nodes, their etcd and 150 to 400 stations of 8 defects share
+two Zen 5 cores:
+
+| Change | Defects a second |
+| --- | --- |
+| Up to 36 changes in one transaction, and no scan of all defects for each | 27 to 38, in six runs |
+| Also one read of the tail for concurrent readers, patches inside batched store requests, and no second rerun of the gate after another node's; not measured apart | 140, once, with the files in memory |
+| Before and after all of it, alternating on a disk, while other programs overloaded those cores | 24 and 44; 15 and 19; the third pair timed out |
+
+The wrong guess was that the transaction is the cost. Batches held only 8 changes, since most stations waited for
+a rerun of the gate. The three nodes failed each other's reruns, and each attempt read some 300 records from etcd.
+Each batch and rerun still reads the whole tail, and each defect is six synced files.
+
 ## Open
 
-- Three nodes on two to six busy cores register only 20 to 40 defects a second for one part type, so the
-  first syncs of a very large fleet can time out and be repeated. A request with all of a station's
-  defects would be the next step.
+- The rate of registrations has no quiet, alternating measurement, and none on separate machines.
 - The evaluation set's defective parts are scored on `stable` for each version, and its good parts too once
   any of those scores has fallen. Neither this nor the rest was measured on a bank of 2M rows.

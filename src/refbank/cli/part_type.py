@@ -184,6 +184,22 @@ def resize_part_type(
         )
 
 
+@application.command("move")
+def move_part_type(
+    name: PartTypeArgument,
+    group: Annotated[str, typer.Option(help="The new storage group; its own cancels a move.")],
+    reason: ReasonOption = None,
+    config: ConfigOption = DEFAULT_CONFIG,
+    as_json: JsonOption = False,
+) -> None:
+    """Move a part type to another storage group, while uploads and scoring continue.
+
+    The nodes finish the move if this command ends early. Repeat it to wait again.
+    """
+    with open_client(config) as client:
+        _print_part_type(client.move_part_type(name, group, reason=reason), as_json)
+
+
 @application.command("retire")
 def retire_part_type(
     name: PartTypeArgument,

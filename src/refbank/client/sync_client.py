@@ -182,6 +182,7 @@ class Client:
     list_part_types = _make_blocking(AsyncClient.list_part_types)
     configure_part_type = _make_blocking(AsyncClient.configure_part_type)
     resize_part_type = _make_blocking(AsyncClient.resize_part_type)
+    move_part_type = _make_blocking(AsyncClient.move_part_type)
     retire_part_type = _make_blocking(AsyncClient.retire_part_type)
     reactivate_part_type = _make_blocking(AsyncClient.reactivate_part_type)
     delete_part_type = _make_blocking(AsyncClient.delete_part_type)

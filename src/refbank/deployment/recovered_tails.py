@@ -162,7 +162,7 @@ class TailRecovery:
                 if archive.is_in_group:
                     await archive.fetch_permanent_blobs()
                 else:
-                    survivors = [m for m in archive.list_group() if by_node[m.node_id].entries]
+                    survivors = [m for m in archive.list_holders() if by_node[m.node_id].entries]
                     await self._check_other_group(archive, survivors)
                 return None if head == self._catalog.heads.get(name) else head
             except MissingBlobError as error:
@@ -257,13 +257,13 @@ class TailRecovery:
             if part_type is None:
                 result.dropped += entries
                 continue
-            group = [member.node_id for member in self._catalog.list_group(part_type.group)]
-            unread_ids = [
-                key for key in group if part_type_id not in by_node[key].initialized_names
-            ]
-            result.unread_node_ids.update(unread_ids)
-            # They alone can have acknowledged an entry.
-            is_unread = is_majority(len(unread_ids), len(group))
+            is_unread = False
+            for group_name in self._catalog.list_holding_groups(name):
+                group = [member.node_id for member in self._catalog.list_group(group_name)]
+                unread_ids = [k for k in group if part_type_id not in by_node[k].initialized_names]
+                result.unread_node_ids.update(unread_ids)
+                # They alone can have acknowledged an entry.
+                is_unread |= is_majority(len(unread_ids), len(group))
             if may_have_old_disks or is_unread or name in result.lost_heads:
                 result.incomplete_part_types.append(name)
             if entries:

@@ -35,6 +35,7 @@ AuditAction = Literal[
     "evaluation_part_removal",
     "kept_copies",
     "membership",
+    "move",
     "orphan_discard",
     "override",
     "promotion",

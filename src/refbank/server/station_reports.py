@@ -208,10 +208,10 @@ class StationReports:
                 body = await request_copies(path, {REPLICA_REPORTS_PARAMETER: key})
                 self._add_copies(key, msgspec.json.decode(body, type=list[ReceivedReport]))
 
-    async def copy_replica_reports(self) -> None:
+    async def copy_replica_reports(self, former_group: str | None = None) -> None:
         """Merge those of the storage group's other nodes, since any may become the collector."""
         own = self._peers.member
-        group = self._peers.list_admitted(self._catalog.list_group(own.group))
+        group = self._peers.list_admitted(self._catalog.list_group(former_group or own.group))
         await asyncio.gather(*(self._copy_from_member(m) for m in group if m != own))
 
     def get_collector(self, part_type: str) -> Member:

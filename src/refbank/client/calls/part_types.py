@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
 
 from refbank.client.calls.base import create_message, encode_reason
@@ -21,10 +22,12 @@ from refbank.protocol.messages import (
     PartTypeSettings,
     Tombstone,
 )
+from refbank.protocol.moves import Move, MoveRequest
 from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.transport import Query
 
 RESIZE_TIMEOUT_SECONDS = 3600.0
+MOVE_TIMEOUT_SECONDS = 86400.0
 _POLL_SECONDS = 0.25
 
 
@@ -159,6 +162,38 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
                     f"timeout_seconds={timeout_seconds:g}; the merge goes on"
                 )
             await asyncio.sleep(_POLL_SECONDS)
+
+    async def move_part_type(
+        self,
+        name: str,
+        group: str,
+        *,
+        reason: str | None = None,
+        timeout_seconds: float = MOVE_TIMEOUT_SECONDS,
+    ) -> PartType:
+        """Move it to another storage group, and return once a majority of that has all its data.
+
+        The nodes continue after a timeout, and a repeated call only waits. Until the part type has
+        switched to `group`, a call with its current group cancels the move.
+        """
+        message, path = create_message(MoveRequest, group=group), format_path(name, "move")
+        deadline, seconds = time.monotonic() + timeout_seconds, min(timeout_seconds, TIMEOUT)
+        move = await self._request_at_revision(
+            format_path(name, "revision"), "PUT", path, Move, seconds, message, encode_reason(reason)
+        )
+        while move.state != "complete" and move.target == group:
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"the move of part_type={name!r} has state={move.state!r} after "
+                    f"timeout_seconds={timeout_seconds:g}; it goes on, and the status lists any "
+                    "failure as move_stalled"
+                )
+            await asyncio.sleep(_POLL_SECONDS)
+            with contextlib.suppress(UnavailableError):  # The move outlasts an outage.
+                move = await self._request("GET", path, Move, seconds)
+        if move.target != group:
+            raise ConflictError(f"another call has since chosen group={move.target!r}")
+        return await self.get_part_type(name, from_quorum=True, timeout_seconds=seconds)
 
     async def retire_part_type(
         self, name: str, *, reason: str | None = None, timeout_seconds: float = TIMEOUT

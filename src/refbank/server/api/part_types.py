@@ -16,6 +16,7 @@ from refbank.protocol.messages import (
     Text,
     Tombstone,
 )
+from refbank.protocol.moves import MoveRequest
 from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.part_type_ids import parse_generation
 from refbank.server.api.audit import read_attribution
@@ -28,6 +29,8 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
 from refbank.server.cluster import part_types
 from refbank.server.cluster.audit_records import format_subject
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.cluster.moves import MoveSnapshot, start_move
 from refbank.server.node import Node
 
 
@@ -70,6 +73,8 @@ class PartTypeApi:
             ("PUT", PART_TYPE, self.create_part_type),
             ("DELETE", PART_TYPE, self.delete_part_type),
             ("PUT", PART_TYPE + "/settings", self.configure_part_type),
+            ("GET", PART_TYPE + "/move", self.get_move),
+            ("PUT", PART_TYPE + "/move", self.move_part_type),
             ("PUT", PART_TYPE + "/retirement", self.retire_part_type),
             ("DELETE", PART_TYPE + "/retirement", self.reactivate_part_type),
             ("POST", "/v1/restore/tombstones", self.restore_tombstone),
@@ -174,6 +179,18 @@ class PartTypeApi:
         archive = await self._node.archives.open_archive((await self._find_part_type(request)).name)
         await self._node.compaction_space.check_capacity(archive, capacity)
         return await self._update_part_type(request, capacity=capacity)
+
+    async def get_move(self, request: web.Request) -> web.Response:
+        name = (await self._find_part_type(request)).name
+        return create_json_response((await MoveSnapshot.read(self._coordinator, name)).move)
+
+    async def move_part_type(self, request: web.Request) -> web.Response:
+        group = (await read_message(request, MoveRequest)).group
+        revision = parse_parameters(request.query, ChangeQuery).revision
+        await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "move a part type")
+        part_type, attribution = await self._find_part_type(request), read_attribution(request)
+        move = await start_move(self._coordinator, part_type, group, revision, attribution)
+        return await self._confirm_change(part_type.name, move)
 
     async def retire_part_type(self, request: web.Request) -> web.Response:
         return await self._update_part_type(request, is_retired=True)

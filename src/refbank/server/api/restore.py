@@ -212,7 +212,10 @@ class RestoreApi:
                 f"the manifest has (part_type, dimension, shard_count) = {found}; "
                 f"expected {expected}"
             )
-        snapshot = await self._coordinator.transact(reads=[head_key, keys.FIRST_VERSION])
+        move_key = keys.MOVES + name  # A move would outdate the majority that gets the blobs.
+        snapshot = await archive.coordinator.transact(
+            reads=[head_key, move_key, keys.FIRST_VERSION]
+        )
         if keys.FIRST_VERSION not in snapshot.records:
             raise ConflictError("no restore has begun; call POST /v1/restore first")
         if decode_head(snapshot.records, name) is None:
@@ -227,7 +230,7 @@ class RestoreApi:
             )
             channel_puts = await self._encode_channel(request, archive, head)
             await archive.coordinator.write_catalog(
-                {head_key: 0, pending_key: 0},
+                {head_key: 0, pending_key: 0, move_key: snapshot.get_revision(move_key)},
                 {head_key: msgspec.json.encode(head), pending_key: b"1", **channel_puts},
                 [keys.HOLDS + name],
             )

@@ -91,6 +91,7 @@ class Archive:
         self.notify_append: Callable[[], object] = lambda: None  # of an entry to the tail
         self.notify_orphans: Callable[[], object] = lambda: None  # or of lost records
         self._catch_up_lock = asyncio.Lock()
+        self._deletion_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0
         self._repaired_record_blobs: set[str] = set()
@@ -111,6 +112,28 @@ class Archive:
     def is_in_group(self) -> bool:
         return self._peers.member.group == self.part_type.group
 
+    def list_holders(self) -> list[Member]:
+        """Return the group, and during a move the other group too."""
+        return self._catalog.list_holders(self.part_type.name)
+
+    async def delete_unless_kept(self, delete_files: Callable[[], None]) -> None:
+        """Call `delete_files` in a thread, unless this node's group must keep the part type."""
+
+        async def delete_with_lock() -> None:
+            async with self._deletion_lock:
+                if self._peers.member.group not in self._catalog.list_holding_groups(self.name):
+                    try:
+                        await asyncio.to_thread(delete_files)
+                    finally:  # The part type may return to this group.
+                        self._full_repair_due_at, self.unrepaired_digest = 0.0, None
+
+        await asyncio.shield(delete_with_lock())  # The lock must outlast the thread.
+
+    async def wait_for_deletion(self) -> None:
+        """A deletion that started before the part type returned would undo a write."""
+        async with self._deletion_lock:
+            pass
+
     async def read_manifest(self, digest: str) -> Manifest:
         return await self.fetcher.read_locally(self.store.read_manifest, digest)
 
@@ -125,6 +148,9 @@ class Archive:
         """
         if (request.part_type_id or self.name) != self.part_type_id:
             raise UnavailableError(f"this node stores part_type_id={self.part_type_id!r}")
+        if not self.is_in_group:
+            raise UnavailableError(f"this node is not in group={self.part_type.group!r}")
+        await self.wait_for_deletion()
         if request.entries:
             self.notify_append()
         await self.collector.protect_blobs(request.digests, request.head_version)
@@ -330,6 +356,14 @@ class Archive:
         result = await self.coordinator.store.transact(reads=[keys.format_held_prefix(self.name)])
         return list_held_blobs(result.records, self.name)
 
+    async def list_temporary_blobs(self) -> set[str]:
+        """Return those of the live records, the held uploads and the retained versions."""
+        records = (await self._read_tail()).records
+        digests = set(list_live_blobs(self.store.history.records.compute_latest(records)))
+        digests.update(await self._list_held_blobs(), await self._list_retained_blobs())
+        state = self._catalog.channels.get(self.name, ChannelState())
+        return digests | await self._list_channel_blobs(state)
+
     async def reconcile_copies(self) -> Tail:
         """Update `orphans`, delete published copies, and copy and return the tail."""
         while True:
@@ -421,7 +455,7 @@ class Archive:
             await self.fetcher.fetch_blobs(digests)
         except MissingBlobError:
             missing = await self.fetcher.find_missing_blobs(digests)
-            admitted = self._peers.list_admitted(self.list_group())
+            admitted = self._peers.list_admitted(self.list_holders())
             if await self.confirm_missing_blobs(admitted, missing) != missing:
                 raise
             return missing
@@ -441,6 +475,7 @@ class Archive:
 
     async def repair_blobs(self, *, is_complete: bool) -> None:
         """Fetch what this node lacks: of all versions, or only of those since the last repair."""
+        await self.wait_for_deletion()
         started_at, loss_count = time.monotonic(), self.store.blobs.loss_count
         tail = await self.reconcile_copies()
         version, after_version = self.version, 0 if is_complete else self._repaired_version
@@ -528,9 +563,9 @@ class Archive:
         if not (missing := await self.fetcher.read_locally(find_missing)):
             return
         group = self.list_group()
-        admitted = self._peers.list_admitted(group)
+        admitted = self._peers.list_admitted(self.list_holders())
         missing = await self.confirm_missing_blobs(admitted, missing)
-        if missing and is_majority(len(admitted), len(group)):
+        if missing and is_majority(sum(member in group for member in admitted), len(group)):
             head_key, pending_key = keys.HEADS + self.name, keys.PENDING + self.name
             snapshot = await self.coordinator.transact(reads=[head_key])
             if decode_head(snapshot.records, self.name) == head:

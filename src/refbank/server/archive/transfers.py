@@ -62,6 +62,10 @@ class BlobFetcher:
         thread_count = max(count_available_cores() // 2, 1)
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count)
 
+    @property
+    def _is_holder(self) -> bool:
+        return self._peers.member.group in self._catalog.list_holding_groups(self._part_type)
+
     def start_fetch(self, digest: str, source_id: str | None = None) -> asyncio.Task[None]:
         """Return the task that fetches `digest`. `progress` is notified when it has ended."""
         key = f"fetch of {digest}"
@@ -96,10 +100,10 @@ class BlobFetcher:
     async def _copy_packs(self) -> None:
         for source in self.local_sources:
             await self._copy_listed_packs(await asyncio.to_thread(summarize_packs, source), None)
-        own, part_type = self._peers.member, self._catalog.part_types.get(self._part_type)
-        if part_type is None or own.group != part_type.group:
+        if not self._is_holder:
             return
-        members = [m for m in self._catalog.list_group(own.group) if m.node_id != own.node_id]
+        own_id = self._peers.member.node_id
+        members = [m for m in self._catalog.list_holders(self._part_type) if m.node_id != own_id]
         path = f"/internal/part-types/{self._part_type}/packs"
         for member in rank_members(list(filter(self._peers.get_state, members)) or members, path):
             with suppress(RefbankError):  # It is down, or runs a release without packs.
@@ -186,8 +190,7 @@ class BlobFetcher:
 
     def _list_sources(self, digest: str, source_id: str | None) -> list[tuple[Member, bool]]:
         """Return the nodes to ask, each with whether it should fetch the blob on our behalf."""
-        own, part_type = self._peers.member, self._catalog.part_types.get(self._part_type)
-        group = self._catalog.list_group(part_type.group if part_type else None)
+        own, group = self._peers.member, self._catalog.list_holders(self._part_type)
         named = [m for m in self._catalog.list_members() if m.node_id == source_id]
         holders = named + rank_members([m for m in group if m not in named], digest + own.node_id)
         writable = self._peers.list_writable(holders)
@@ -211,7 +214,9 @@ class BlobFetcher:
 
     def _list_plant_nodes(self) -> list[Member]:
         part_type, site = self._catalog.part_types.get(self._part_type), self._peers.member.site
-        return list_plant_nodes(self._catalog.list_members(), part_type, site) if part_type else []
+        if part_type is None or self._is_holder:
+            return []
+        return list_plant_nodes(self._catalog.list_members(), part_type, site)
 
     async def _fetch_blob(self, digest: str, source_id: str | None) -> None:
         for source in self.local_sources:
@@ -258,5 +263,5 @@ class BlobFetcher:
             f"/internal/part-types/{self._part_type}/blobs/{digest}",
             self._blobs.directory,
             digest,
-            is_cache=part_type is not None and part_type.group != self._peers.member.group,
+            is_cache=part_type is not None and not self._is_holder,
         )

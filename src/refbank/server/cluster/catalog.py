@@ -26,6 +26,7 @@ from refbank.protocol.channels import (
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
 from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
+from refbank.protocol.moves import Move
 from refbank.protocol.part_type_ids import is_access_ended, is_issued_for_unknown
 from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
@@ -227,6 +228,7 @@ class Catalog:
         self.heads: dict[str, Head] = {}
         self.channels: dict[str, ChannelState] = {}
         self.rollbacks: dict[str, Rollback] = {}
+        self.moves: dict[str, Move] = {}
         self.demands: dict[str, dict[str, float]] = {}
         self.rates: dict[str, dict[str, float]] = {}
         self.revoked_ids: set[str] = set()  # of this catalog, and of every earlier one on this node
@@ -327,6 +329,15 @@ class Catalog:
 
     def list_group(self, group: str | None) -> list[Member]:
         return [m for m in self.members.values() if group is not None and m.group == group]
+
+    def list_holding_groups(self, name: str) -> tuple[str, ...]:
+        """Return the part type's storage group, and during a move the other one too."""
+        if move := self.moves.get(name):
+            return move.list_groups()
+        return (part_type.group,) if (part_type := self.part_types.get(name)) else ()
+
+    def list_holders(self, name: str) -> list[Member]:
+        return [m for group in self.list_holding_groups(name) for m in self.list_group(group)]
 
     def list_tombstones(self, name: str) -> Sequence[Tombstone]:
         return self._tombstones_by_name.get(name, ())
@@ -652,6 +663,7 @@ class Catalog:
         self.heads = update_values(self.heads, keys.HEADS, Head)
         self.channels = update_values(self.channels, keys.CHANNELS, ChannelState)
         self.rollbacks = update_values(self.rollbacks, keys.ROLLBACKS, Rollback)
+        self.moves = update_values(self.moves, keys.MOVES, Move)
         self.demands = update_values(self.demands, keys.DEMANDS, dict[str, float])
         self.rates = update_values(self.rates, keys.RATES, dict[str, float])
         recorded = update_values(self._recorded_revocations, keys.REVOCATIONS, bool)

@@ -20,12 +20,20 @@ class FencedStore:
     """Implements `MetadataStore`. Each call raises NotFoundError once the ID has a tombstone.
 
     A recovery can lose a part type without one. So unless `accepts_lost_id`, a call also raises if
-    the name has another ID.
+    the name has another ID, and it returns only once the catalog has the part type's record of that
+    instant. A caller thus never counts the majority of a group that the part type had left by then.
     """
 
     def __init__(
-        self, store: MetadataStore, name: str, part_type_id: str, *, accepts_lost_id: bool
+        self,
+        store: MetadataStore,
+        parent: Coordinator,
+        name: str,
+        part_type_id: str,
+        *,
+        accepts_lost_id: bool,
     ) -> None:
+        self._parent = parent
         self._store, self._name, self._part_type_id = store, name, part_type_id
         self._key = keys.TOMBSTONES + name
         self._checked_keys = [self._key] if accepts_lost_id else [self._key, keys.PART_TYPES + name]
@@ -44,6 +52,14 @@ class FencedStore:
         added_keys = set(self._checked_keys).difference(reads)
         records = {key: record for key, record in result.records.items() if key not in added_keys}
         return dataclasses.replace(result, records=records)
+
+    async def _update_catalog(self, result: TransactionResult) -> None:
+        catalog, current = self._parent.catalog, decode_part_type(result.records, self._name)
+        known = catalog.part_types.get(self._name)
+        # Revisions do not order the catalogs of two epochs, and a part type can return to a group.
+        is_behind = result.get_revision(keys.PART_TYPES + self._name) > catalog.position[1]
+        if is_behind or (current and known and current.group != known.group):
+            await self._parent._get_root().refresh_catalog()
 
     async def transact(
         self,
@@ -64,6 +80,8 @@ class FencedStore:
             checked, record = self._check_result(result, reads), result.records.get(self._key)
             self._expected = record.value if record else 0
             if not is_write or self._expected == expected:
+                if keys.PART_TYPES + self._name not in (puts or ()):
+                    await self._update_catalog(result)
                 return checked
 
     async def read_cached(self, keys: Sequence[str]) -> TransactionResult:
@@ -79,7 +97,7 @@ class FencedCoordinator(Coordinator):
     ) -> None:
         store: MetadataStore | None = parent.batched_store
         if store is not None:
-            store = FencedStore(store, name, part_type_id, accepts_lost_id=accepts_lost_id)
+            store = FencedStore(store, parent, name, part_type_id, accepts_lost_id=accepts_lost_id)
         super().__init__(
             parent.catalog, parent.peers, store, store_has_quorum=parent._store_has_quorum
         )

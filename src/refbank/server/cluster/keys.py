@@ -18,6 +18,7 @@ REMOVED_MEMBERS = "catalog/removed-members"  # the last ones, which the voters n
 PART_TYPES = "catalog/part-types/"
 HEADS = "catalog/heads/"
 CHANNELS = "catalog/channels/"  # absent while `stable` follows the head under the default policy
+MOVES = "catalog/moves/"  # a part type's last move to another storage group
 CREATION_EPOCHS = "catalog/creation-epochs/"  # of the part types that were created after a recovery
 TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types
 FEATURE_LEVEL = "catalog/feature-level"  # that every member supports
@@ -37,7 +38,8 @@ SUBJECTS_INDEXED = "credential-subjects-indexed"  # present once every credentia
 ENROLLMENTS = "enrollments/"  # by ID; deleted by their use
 USED_ENROLLMENTS = "used-enrollments/"
 PROBES = "probes/"  # each storage node writes its key to mark a position in the store's history
-DISK_RESETS = "disk-resets/"  # a node's key is written when its disk is found stale, or removed
+# A node's key is written when its disk is found stale, it is removed, or a part type leaves it.
+DISK_RESETS = "disk-resets/"
 ORPHAN_MARKERS = "orphan-markers/"  # by node ID: whether the node holds orphans
 FIRST_VERSION = "first-version"  # of a part type without a head; absent until a restore
 
@@ -72,6 +74,7 @@ def list_part_type_keys(part_type: str) -> list[str]:
         PART_TYPES,
         HEADS,
         CHANNELS,
+        MOVES,
         CREATION_EPOCHS,
         DEMANDS,
         RATES,

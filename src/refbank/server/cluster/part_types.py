@@ -79,6 +79,11 @@ def _create_revision_error(name: str, revision: int | None) -> ConflictError:
     return ConflictError(f"part_type={name!r} has changed since revision={revision}")
 
 
+def check_revision(snapshot: TransactionResult, name: str, revision: int | None) -> None:
+    if revision not in (None, _get_revision(snapshot, name)):
+        raise _create_revision_error(name, revision)
+
+
 def _check_new_part_type(name: str, catalog: Catalog) -> None:
     if len(catalog.part_types) >= MAX_PART_TYPE_COUNT and name not in catalog.part_types:
         raise InvalidInputError(
@@ -126,8 +131,7 @@ async def _delete_unused_part_type(
     deleted_ids = [item.part_type_id for item in decode_tombstones(snapshot.records, name)]
     if existing is None or restored_id in (existing.part_type_id, *deleted_ids):
         return False
-    if revision not in (None, _get_revision(snapshot, name)):
-        raise _create_revision_error(name, revision)
+    check_revision(snapshot, name, revision)
     await delete_part_type(
         coordinator,
         name,
@@ -171,8 +175,7 @@ async def create_part_type(
     reads = [*checked_keys, keys.LAST_PART_TYPE, keys.EPOCH]
     snapshot = await coordinator.read_with_catalog(reads)
     while (existing := decode_part_type(snapshot.records, name)) is None:
-        if revision not in (None, _get_revision(snapshot, name)):
-            raise _create_revision_error(name, revision)
+        check_revision(snapshot, name, revision)
         if restored_id is None:
             _check_new_part_type(name, catalog)
         tombstones = decode_tombstones(snapshot.records, name)

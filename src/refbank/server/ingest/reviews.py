@@ -154,7 +154,7 @@ class Reviews:
             except ContributionRejectedError:
                 continue
             except MissingBlobError as error:
-                group = archive.list_group()
+                group = archive.list_holders()
                 if error.digest != state.blob:
                     raise
                 if self._coordinator.peers.list_admitted(group) != group:

@@ -12,6 +12,7 @@ from refbank.errors import ConflictError, InvalidInputError, RefbankError, Unava
 from refbank.protocol.layout_rules import check_member_names, check_removal
 from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member, PartType
+from refbank.protocol.moves import Move
 from refbank.protocol.transport import Transport
 from refbank.quorum import is_majority
 from refbank.server.archive.entry_copies import EntriesByPartType, get_entry_key
@@ -56,6 +57,16 @@ def _list_quorum_sets(members: Sequence[Member], changed: Member) -> dict[str, s
     if changed.group is not None:
         sets[f"group={changed.group!r}"] = {m.node_id for m in members if m.group == changed.group}
     return sets
+
+
+def _list_used_groups(snapshot: TransactionResult) -> set[str]:
+    groups = set()
+    for key, record in snapshot.records.items():
+        if key.startswith(keys.PART_TYPES):
+            groups.add(msgspec.json.decode(record.value, type=PartType).group)
+        elif key.startswith(keys.MOVES):
+            groups.update(msgspec.json.decode(record.value, type=Move).list_groups())
+    return groups
 
 
 def _has_majority(node_ids: set[str], present_ids: set[str]) -> bool:
@@ -132,6 +143,7 @@ class Membership:
                     keys.MEMBER_HISTORY,
                     keys.REMOVED_MEMBERS,
                     keys.PART_TYPES,
+                    keys.MOVES,
                     keys.EPOCH,
                     keys.ORPHAN_MARKERS,
                 ]
@@ -267,11 +279,7 @@ class Membership:
     ) -> None:
         """Return once the others have a majority and all blobs without storage node `removed`."""
         node_id, remaining = removed.node_id, [member for member in members if member != removed]
-        is_group_used = any(
-            msgspec.json.decode(record.value, type=PartType).group == removed.group
-            for key, record in snapshot.records.items()
-            if key.startswith(keys.PART_TYPES)
-        )
+        is_group_used = removed.group in _list_used_groups(snapshot)
         admitted_ids = await self._find_admitted_ids(members, removed)
         for name, node_ids in _list_quorum_sets(remaining, removed).items():
             is_needed = is_group_used or not name.startswith("group=")

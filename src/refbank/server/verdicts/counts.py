@@ -231,8 +231,9 @@ class VerdictCounter:
 
     # Repair
 
-    def _list_live_peers(self) -> list[Member]:
-        group = self._list_group() if self.is_enabled else []
+    def _list_live_peers(self, group_name: str | None = None) -> list[Member]:
+        group_name = group_name or self._peers.member.group
+        group = self._catalog.list_group(group_name) if self.is_enabled else []
         return [m for m in group if m != self._peers.member and self._peers.get_state(m)]
 
     async def _fetch_hours(
@@ -248,6 +249,12 @@ class VerdictCounter:
                 return
             await self.run_store_call(CountStore.add_hours, part_type_id, copies)
             hours = range(copies[-1].hour + 1, hours.stop)
+
+    async def copy_counts(self, part_type_id: str, group: str) -> None:
+        """Fetch those of the live nodes of `group`, from which the part type moves here."""
+        for member in self._list_live_peers(group):
+            hours = _list_retained_hours()
+            await self._fetch_hours(member, part_type_id, hours, _PEER_TIMEOUT_SECONDS)
 
     async def repair_counts(self) -> None:
         """Delete what has expired, then fetch what the live nodes of the group have in addition."""
@@ -284,7 +291,10 @@ class VerdictCounter:
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_QUERY_WAIT_SECONDS), self._flush_lock:
                 await self._flush_sessions(key for key in self._pending if key[0] == part_type_id)
-        for member in self._list_live_peers():
+        members, name = self._list_live_peers(), self._catalog.names_by_id.get(part_type_id, "")
+        if (move := self._catalog.moves.get(name)) and move.source != self._peers.member.group:
+            members += self._list_live_peers(move.source)  # It stores its pending tallies late.
+        for member in members:
             with contextlib.suppress(UnavailableError):
                 await self._fetch_hours(member, part_type_id, hours, _QUERY_WAIT_SECONDS)
         return hours

@@ -12,7 +12,7 @@ import logging
 import shutil
 from collections.abc import Callable, Iterator
 
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import RefbankError
 from refbank.failpoints import trigger_failpoint, wait_at_failpoint
 from refbank.protocol.messages import Problem
 from refbank.protocol.moves import Move
@@ -112,9 +112,14 @@ class Mover:
             await asyncio.to_thread(check_upload_space, directory)
         await asyncio.to_thread(sync_directory, directory)
         await self._catalog.save_catalog()  # A recovery finds the published entries through it.
+        logger.info("copied part_type=%s in state=%s", archive.name, move.state)
+        await wait_at_failpoint("move-copied")
 
     async def _copy_archive(self, archive: Archive) -> None:
-        snapshot, own = await MoveSnapshot.read(archive.coordinator, archive.name), self._peers.member
+        snapshot, own = (
+            await MoveSnapshot.read(archive.coordinator, archive.name),
+            self._peers.member,
+        )
         if (move := snapshot.move).state != "complete" and move.target == own.group:
             if move.copies.get(own.node_id) != snapshot.get_disk_label(own.node_id):
                 await self._copy_files(archive, move)
@@ -145,7 +150,6 @@ class Mover:
 
     async def _delete_archive(self, archive: Archive) -> None:
         """An orphan keeps the whole directory, until it is restored or discarded."""
-        await wait_at_failpoint("move-deletion")
         await archive.reconcile_copies()
         await self._catalog.save_catalog()  # This node must not return as one of the group.
         is_rolled_back = archive.name in self._catalog.rollbacks

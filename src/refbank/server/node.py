@@ -68,6 +68,7 @@ from refbank.server.merging.compactor import Compactor
 from refbank.server.merging.drafts import MergeServices
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.merging.tree_tasks import TreeRunner
+from refbank.server.mover import COPY_POLL_SECONDS, DELETION_POLL_SECONDS, Mover
 from refbank.server.quality.audit_log import AuditLog
 from refbank.server.quality.cluster_records import ClusterRecords
 from refbank.server.quality.evaluation_set import EvaluationSets
@@ -254,6 +255,10 @@ class Node:
             services, self.archives, self.backlog, self.disk, self._witness_wait
         )
         self.reporter.list_merges = self.merges.list_progress
+        self._mover = Mover(
+            self.coordinator, self.archives, counter, self.station_reports, self.merges.get_progress
+        )
+        self.reporter.add_problem_source(self._mover.list_problems)
         self._compactor = Compactor(
             self.coordinator, placement, self.archives, space, merge_thread_count
         )
@@ -389,6 +394,8 @@ class Node:
                 ),
                 run_periodically(self._maintenance.follow_changes, 60.0, changed),
                 run_periodically(self._maintenance.start_due_maintenance, MAINTENANCE_SECONDS),
+                run_periodically(self._mover.start_copies, COPY_POLL_SECONDS),
+                run_periodically(self._mover.delete_departed_archives, DELETION_POLL_SECONDS),
                 run_periodically(self._packer.pack_archives, PACKING_INTERVAL_SECONDS),
                 run_periodically(self.orphans.search_unmaintained, SEARCH_INTERVAL_SECONDS),
                 run_periodically(self._orphan_marker.update_marker, 1.0),

@@ -179,7 +179,13 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         message, path = create_message(MoveRequest, group=group), format_path(name, "move")
         deadline, seconds = time.monotonic() + timeout_seconds, min(timeout_seconds, TIMEOUT)
         move = await self._request_at_revision(
-            format_path(name, "revision"), "PUT", path, Move, seconds, message, encode_reason(reason)
+            format_path(name, "revision"),
+            "PUT",
+            path,
+            Move,
+            seconds,
+            message,
+            encode_reason(reason),
         )
         while move.state != "complete" and move.target == group:
             if time.monotonic() > deadline:

@@ -99,13 +99,31 @@ class Archives:
         archives = filter(None, map(self._archives.get, ids))
         return [archive for archive in archives if archive.orphans or archive.lost_records]
 
+    def _has_moved_files(self, name: str, part_type_id: str) -> bool:
+        directory = self._directory / part_type_id
+        return name in self._catalog.moves and (
+            EntryCopies(directory).directory.exists() or (directory / "blobs" / "packs").exists()
+        )
+
+    def list_departed_names(self) -> list[str]:
+        """Return the part types that have left this node's group, but not yet its disk."""
+        group, part_types = self._coordinator.peers.member.group, self._catalog.part_types
+        return [
+            name
+            for name, move in self._catalog.moves.items()
+            if group not in move.list_groups()
+            and name in part_types
+            and self._has_moved_files(name, part_types[name].part_type_id)
+        ]
+
     def list_cached_names(self) -> list[str]:
         """Return the part types of other groups of which this node has only recomputable files."""
         group, epoch = self._coordinator.peers.member.group, self._catalog.position[0]
         return [
             name
             for name, part_type in self._catalog.part_types.items()
-            if part_type.group != group
+            if group not in self._catalog.list_holding_groups(name)
+            and not self._has_moved_files(name, part_type.part_type_id)
             and (directory := self._directory / part_type.part_type_id).exists()
             # An archive of an earlier epoch may have lost versions, whose entries have no copies.
             and EntryCopies(directory).read_epoch() in (None, epoch)
@@ -193,7 +211,10 @@ class Archives:
         # An admitted node repairs before a removal, which here leaves it with the only copies.
         if peers.list_admitted([peers.member]) and len(catalog.list_group(peers.member.group)) == 2:
             await self._verify_all_blobs()
-        for name in self.list_stored_names():
+        # After a switch, the source may still have the only copies of the last entries.
+        moves = (item for item in catalog.moves.items() if item[1].state == "switched")
+        departing_names = [name for name, move in moves if move.source == peers.member.group]
+        for name in self.list_stored_names() + departing_names:
             with contextlib.suppress(NotFoundError):  # It has been deleted meanwhile.
                 await (await self.open_archive(name)).repair_blobs(is_complete=True)
 

@@ -76,7 +76,9 @@ class MoveSnapshot:
         move, puts = self.move, {}
         group = self._coordinator.catalog.list_group(move.target)
         labels = {member.node_id: self.get_disk_label(member.node_id) for member in group}
-        copies = {k: label for k, label in labels.items() if k == node_id or move.copies.get(k) == label}
+        copies = {
+            k: label for k, label in labels.items() if k == node_id or move.copies.get(k) == label
+        }
         if not is_majority(len(copies), len(group)):
             return copies == move.copies or await self.write_move(replace(move, copies=copies), {})
         if move.state == "copying":

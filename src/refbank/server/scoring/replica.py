@@ -283,4 +283,4 @@ class BankReplica(Subscriber):
                 kept.update(list_replica_blobs(manifest))
         if self.current is not None:
             kept.update(self.archive.compaction.list_reserved_blobs(self.current.manifest))
-        await asyncio.to_thread(delete_other_blobs, self.archive.store.blobs, kept)
+        await self.archive.delete_unless_kept(lambda: delete_other_blobs(self.blobs, kept))

@@ -28,6 +28,8 @@ _EXCLUDED_NAMES = {
     *PROMOTION_FAILPOINTS,
     RECOVERY_FAILPOINT,
     SUBTASK_FAILPOINT,
+    "move-after-start",  # These two need a second storage group.
+    "move-during-deletion",
 }
 
 logger = logging.getLogger(__name__)

@@ -37,6 +37,7 @@ from refbank.protocol.heads import HeadCheck, SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.moves import Move, MoveRequest
 from refbank.protocol.origins import Approval, Origins
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.outage_checks import OutageCheck, OutageCheckRequest
@@ -548,6 +549,13 @@ OPERATIONS = {
         messages.CapacityRequest,
         part_types.AuditedChangeQuery,
     ),
+    "move_part_type": Operation(
+        "Start to move it to another storage group. Its own group cancels a move that is copying.",
+        Move,
+        MoveRequest,
+        part_types.AuditedChangeQuery,
+    ),
+    "get_move": Operation("Return the state of its last move.", Move),
     "retire_part_type": Operation(
         "Stop uploads and scoring; keep all data.",
         messages.PartType,

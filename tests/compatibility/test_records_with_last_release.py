@@ -52,6 +52,8 @@ def test_known_defects_and_decisions_are_recorded_across_an_upgrade(tmp_path, pr
                 client.count_verdicts("door", **LIMIT)
             with pytest.raises(errors.ConflictError, match="before every node runs this release"):
                 client.add_evaluation_part("door", rows[:4], part_id="a", label="good", **LIMIT)
+            with pytest.raises(errors.ConflictError, match="before every node runs this release"):
+                client.move_part_type("door", "main", **LIMIT)
             with pytest.raises(errors.ConflictError, match="reviewer"):
                 client.create_credential("reviewer", "ada", **LIMIT)
             assert sync_and_list_defects() == []

@@ -190,7 +190,8 @@ def test_move_under_load_survives_a_crash_at_each_step(cluster, pool, tmp_path):
                 assert moving.result().group == target
                 cluster.start_all_nodes()
                 cluster.wait_until_freed(name, GROUPS[source])
-        client.record_snapshot(name, publish_probe(client, COLOCATED))
+        for version in range(1, publish_probe(client, COLOCATED) + 1):
+            client.record_snapshot(name, version)
     assert check_history(read_history(tmp_path / "history")).violations == []
     assert list(cluster.get_directory(GROUPS[target][0], name).glob("blobs/packs/*.pack"))
     cluster.run_command("verify", name)

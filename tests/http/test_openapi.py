@@ -218,6 +218,8 @@ def test_every_operation_answers_as_described(
     call("send_replica_blob", **door, digest=call("wait_for_head", **door)["digest"])
     call("create_part_type", {"dimension": 16}, part_type="hood")
     call("resize_part_type", {"capacity": 30}, part_type="hood")
+    move = call("move_part_type", {"group": "main"}, part_type="hood")
+    assert call("get_move", part_type="hood") == move
     call("retire_part_type", part_type="hood")
     call("reactivate_part_type", part_type="hood")
     tombstone = call("delete_part_type", part_type="hood", part_type_id="hood")

@@ -43,7 +43,7 @@ from refbank.protocol.node_health import (
 )
 from refbank.protocol.resumable_uploads import MAX_DIRECT_BYTES, ResumableUpload
 from refbank.protocol.transport import Transport, format_bearer_header
-from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER, SLOW_LINK_MESSAGE
+from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER, REMOVED_NODE_MESSAGE, SLOW_LINK_MESSAGE
 
 T = TypeVar("T")
 
@@ -134,7 +134,7 @@ class Connection:
 
     async def find_group_urls(self, part_type: str, timeout_seconds: float) -> list[str]:
         """Return the nodes that store `part_type`. A stale answer costs one forwarding hop."""
-        if part_type not in self._group_urls:
+        if not self._group_urls.get(part_type):
             headers, _ = await retry_until_timeout(
                 lambda: self.request_once("GET", format_path(part_type)), timeout_seconds
             )
@@ -224,6 +224,9 @@ class Connection:
             except UnavailableError as error:
                 if SLOW_LINK_MESSAGE in str(error):
                     self._slow_until[url] = time.monotonic() + _SLOW_LINK_SECONDS
+                if REMOVED_NODE_MESSAGE in str(error):  # Its part types may have moved.
+                    for urls in (urls for urls in self._group_urls.values() if url in urls):
+                        urls.clear()  # also for the calls that are being retried
                 raise
 
         async def send_live_part(url: str) -> tuple[Mapping[str, str], bytes]:

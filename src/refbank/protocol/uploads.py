@@ -14,6 +14,7 @@ from refbank.errors import RefbankError
 MAX_PIECE_BYTES = 16 * 2**20
 # The client can send the request elsewhere, so a node with a slow link may refuse it.
 HAS_OTHER_NODES_HEADER = "Refbank-Has-Other-Nodes"
+REMOVED_NODE_MESSAGE = "has been removed from the cluster"
 SLOW_LINK_MESSAGE = "has a slow link; use another node"
 
 UploadId = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}-[1-9][0-9]{0,9}$")]

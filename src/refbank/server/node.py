@@ -13,6 +13,7 @@ import msgspec
 
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.protocol.messages import Credential
+from refbank.protocol.uploads import REMOVED_NODE_MESSAGE
 from refbank.search import KernelCheckError, compile_kernels
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.pending_work import POLL_INTERVAL_SECONDS
@@ -289,6 +290,8 @@ class Node:
         return is_current and self._has_kernels and self.peers.has_completed_round
 
     def check_readiness(self) -> None:
+        if self.removal.is_removed:
+            raise UnavailableError(f"node {self.config.node_id} {REMOVED_NODE_MESSAGE}")
         if not self.is_ready:
             raise UnavailableError(f"node {self.config.node_id} is starting or catching up")
 

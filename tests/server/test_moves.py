@@ -1,0 +1,125 @@
+"""The transactions of a move. `nodes` is the target group, `main`."""
+
+import asyncio
+import threading
+
+import msgspec
+import pytest
+
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
+from refbank.protocol.messages import Member
+from refbank.protocol.moves import Move
+from refbank.server.archive.store_requests import StoreRequest
+from refbank.server.cluster import keys, moves
+from refbank.server.cluster.audit_records import Attribution
+from refbank.server.cluster.moves import MoveSnapshot, start_move
+from refbank.server.cluster.part_types import read_revision
+
+OTHER_MEMBER = Member(node_id="9", url="http://9", group="other")
+
+
+async def write_state(nodes, group, move=None):
+    """No node's catalog has the result."""
+    part_type = msgspec.structs.replace(nodes[0].archive.part_type, group=group)
+    values = {
+        keys.MEMBERS: [*(node.member for node in nodes), OTHER_MEMBER],
+        keys.PART_TYPES + "p": part_type,
+        **({keys.MOVES + "p": move} if move else {}),
+    }
+    await nodes[0].coordinator.transact(puts={k: msgspec.json.encode(v) for k, v in values.items()})
+
+
+async def read_snapshot(node):
+    return await MoveSnapshot.read(node.archive.coordinator, "p")
+
+
+async def record_copy(node):
+    await (await read_snapshot(node)).record_copy()
+    return (await read_snapshot(node)).move.state
+
+
+async def reset_disk(node):
+    await node.coordinator.transact(puts={keys.DISK_RESETS + node.member.node_id: b""})
+
+
+async def move_to(node, group, revision=None):
+    part_type = node.archive.part_type
+    return await start_move(node.coordinator, part_type, group, revision, Attribution("admin"))
+
+
+async def test_node_with_an_outdated_catalog_does_not_count_the_former_group(nodes):
+    await write_state(nodes, "other")
+    nodes.extend([nodes[2]] * 7)  # The other group's only node is down too.
+    with pytest.raises(UnavailableError, match="9: "):
+        await nodes[0].submit_rows(1)
+    assert await nodes[0].read_record(keys.PENDING + "p") is None
+
+
+async def test_only_copies_of_the_current_state_and_disk_count(nodes):
+    await write_state(nodes, "other", Move(source="other", target="main", state="copying"))
+    early_snapshot = await read_snapshot(nodes[2])
+    assert await record_copy(nodes[0]) == "copying"
+    await reset_disk(nodes[0])
+    assert await record_copy(nodes[1]) == "copying"
+    assert await record_copy(nodes[0]) == "switched"
+    assert nodes[0].archive.is_in_group
+    assert await nodes[0].read_record(keys.DISK_RESETS + OTHER_MEMBER.node_id)
+
+    await early_snapshot.record_copy()
+    lost_snapshot = await read_snapshot(nodes[1])
+    await reset_disk(nodes[1])
+    await lost_snapshot.record_copy()
+    assert await record_copy(nodes[0]) == "switched"
+    assert await record_copy(nodes[2]) == "complete"
+
+
+async def test_move_is_refused_without_a_usable_target(nodes, monkeypatch):
+    await write_state(nodes, "main")
+    await nodes[0].submit_rows(1)
+    await nodes[0].publish_version()
+    with pytest.raises(InvalidInputError, match="has no storage node"):
+        await move_to(nodes[0], "third")
+    with pytest.raises(ConflictError, match="no live majority"):
+        await move_to(nodes[0], "other")
+    monkeypatch.setattr(moves, "measure_free_bytes", lambda *_: 300)
+    with pytest.raises(ConflictError, match="free for uploads"):
+        await move_to(nodes[0], "other")
+    await nodes[0].coordinator.transact(puts={keys.HOLDS + "p": keys.RESTORE_HOLD})
+    with pytest.raises(ConflictError, match="refbank restore"):
+        await move_to(nodes[0], "other")
+
+
+async def test_delayed_request_does_not_restart_a_cancelled_move(nodes, monkeypatch):
+    monkeypatch.setattr(moves, "measure_free_bytes", lambda *_: 2**40)
+    await write_state(nodes, "main")
+    revision = await read_revision(nodes[0].coordinator, "p")
+    move = await move_to(nodes[0], "other", revision)
+    assert await move_to(nodes[1], "other", revision) == move
+    assert (await move_to(nodes[0], "main")).list_groups() == ("main",)
+    with pytest.raises(ConflictError, match="has changed since"):
+        await move_to(nodes[1], "other", revision)
+
+
+async def test_deletion_of_a_former_copy_precedes_the_writes_after_a_return(nodes):
+    archive, loop = nodes[0].archive, asyncio.get_running_loop()
+    await archive.delete_unless_kept(pytest.fail)
+    await write_state(nodes, "other")
+    await archive.read_head()
+    has_started, may_end = asyncio.Event(), threading.Event()
+
+    def delete_files():
+        loop.call_soon_threadsafe(has_started.set)
+        may_end.wait()
+
+    deletion = asyncio.create_task(archive.delete_unless_kept(delete_files))
+    try:
+        await has_started.wait()
+        await write_state(nodes, "main")
+        await archive.read_head()
+        request = StoreRequest(digests=[], source_id="1", head_version=0)
+        writes = [archive.store_blobs(request), archive.repair_blobs(is_complete=True)]
+        tasks = list(map(asyncio.create_task, writes))
+        assert not (await asyncio.wait(tasks, timeout=0.2))[0]
+    finally:
+        may_end.set()
+    await asyncio.gather(deletion, *tasks)

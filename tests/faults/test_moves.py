@@ -73,6 +73,7 @@ class MoveCluster(LocalCluster):
     def start_all_nodes(self):
         for index in range(6):
             self.start_node(index)
+        self.wait_until_ready()
         with self.create_group_client(range(6)) as client:
             wait_until(lambda: all(n.admitted for n in client.get_status(**LIMIT).nodes))
 
@@ -257,6 +258,22 @@ def test_paused_writers_of_the_source_count_the_target(cluster, client, pool):
         bank.move_to("second")
     client.wait_until_published(receipt, **LIMIT)
     cluster.wait_until_freed(bank.name, GROUPS["main"])
+    bank.check_rows()
+
+
+def test_commit_that_has_counted_the_source_replicates_again(cluster, client):
+    bank = Bank(client, "second")
+    wait_for_stop = cluster.arm_failpoint("publish-after-staging", "stop")
+    with cluster.hold_tasks(f"merge-{bank.name}"):
+        receipt = bank.submit_rows()
+    index = wait_for_stop()
+    with cluster.hold_tasks("merge-lease"):  # No other node publishes the version.
+        try:
+            bank.move_to("main")
+        finally:
+            cluster.resume_node(index)
+        client.wait_until_published(receipt, **LIMIT)
+    cluster.wait_until_freed(bank.name, GROUPS["second"])
     bank.check_rows()
 
 

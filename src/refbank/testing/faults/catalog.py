@@ -74,6 +74,7 @@ _DIVIDED_MERGE_FAULTS: list[Fault] = [
 _OPERATOR_FAULTS: list[Fault] = [
     operator_faults.resize_while_merger_dies,
     operator_faults.reuse_deleted_name,
+    membership_faults.kill_all_during_moves,
 ]
 _NODE_ROW_FAULTS: list[Fault] = [
     node_row_faults.damage_storage_node_rows,

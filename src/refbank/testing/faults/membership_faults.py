@@ -21,9 +21,14 @@ from refbank.testing.faults.testbed import FaultTestbed
 
 
 def _add_node(
-    testbed: FaultTestbed, *, is_voting: bool, is_scoring: bool = True, site: str = "main"
+    testbed: FaultTestbed,
+    *,
+    is_voting: bool,
+    is_scoring: bool = True,
+    site: str = "main",
+    group: str = "main",
 ) -> int:
-    index = testbed.create_node(is_voting=is_voting, is_scoring=is_scoring, site=site)
+    index = testbed.create_node(is_voting=is_voting, is_scoring=is_scoring, site=site, group=group)
     with audit.require_success("membership", f"adding node-{index}"):
         member = testbed.cluster.members[index]
         testbed.client.add_member(member, timeout_seconds=audit.LIVENESS_TIMEOUT_SECONDS)
@@ -109,6 +114,23 @@ def kill_all_during_membership_changes(testbed: FaultTestbed) -> None:
     _kill_all_during_call(testbed, functools.partial(client.remove_member, f"node-{removed}"))
     _remove_node(testbed, removed)
     _update_endpoints(testbed)
+
+
+def kill_all_during_moves(testbed: FaultTestbed) -> None:
+    """Every part type moves to a new group and back, where a minority then loses its disks."""
+
+    def move_part_types(group: str, timeout_seconds: float) -> None:
+        for part_type in PART_TYPES:
+            testbed.client.move_part_type(part_type.name, group, timeout_seconds=timeout_seconds)
+
+    index = _add_node(testbed, is_voting=False, group="second")
+    for group in ("second", "main"):
+        _kill_all_during_call(testbed, functools.partial(move_part_types, group))
+        testbed.expect_recovery()
+        testbed.expect_publishing()
+    restart_with_empty_disks(testbed, testbed.choose_minority())
+    testbed.expect_recovery()
+    _remove_node(testbed, index)
 
 
 def _expect_replacement(testbed: FaultTestbed, failed: int, spare: int) -> None:

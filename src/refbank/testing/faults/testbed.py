@@ -214,13 +214,23 @@ class FaultTestbed:
 
     # Nodes
 
-    def create_node(self, *, is_voting: bool, is_scoring: bool = True, site: str = "main") -> int:
-        """Configure a node that is not yet a member. Without either role, it is a spare."""
+    def create_node(
+        self, *, is_voting: bool, is_scoring: bool = True, site: str = "main", group: str = "main"
+    ) -> int:
+        """Configure a node that is not yet a member. Without any role, it is a spare."""
         for removed in set(range(self.cluster.node_count)).difference(self.nodes):
             self.cluster.directory.remove_member(f"node-{removed}")  # It allows only 7 voters.
         host = self._add_host(f"node-{self.cluster.node_count}")
+        has_storage = is_voting or group != "main"
         index = self.cluster.add_node_bundle(
-            NodeSpec(host=host, site=site, storage=is_voting, voting=is_voting, scoring=is_scoring)
+            NodeSpec(
+                host=host,
+                site=site,
+                group=group,
+                storage=has_storage,
+                voting=is_voting,
+                scoring=is_scoring,
+            )
         )
         self.cluster.directory.update_node_config(f"node-{index}", {"replacement_delay_seconds": 3})
         self.mount_disk(self.cluster.get_data_directory(index))

@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from refbank import Client, errors
+from refbank.banks.store import open_blob_store, read_ledger_chunk
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
 from refbank.protocol.ledger import compute_contribution_id
 from refbank.protocol.stations import StationReport
@@ -272,8 +273,35 @@ def test_commit_that_has_counted_the_source_replicates_again(cluster, client):
             bank.move_to("main")
         finally:
             cluster.resume_node(index)
-        client.wait_until_published(receipt, **LIMIT)
+        version = client.wait_until_published(receipt, **LIMIT)
+    step = f'"replicated a draft","part_type":"{bank.name}","version":{version},'
+    assert cluster.get_log_path(index).read_text().count(step) == 2
     cluster.wait_until_freed(bank.name, GROUPS["second"])
+    bank.check_rows()
+
+
+def test_returning_source_node_keeps_the_copies_that_the_target_has_lost(cluster, client):
+    for part_type in client.list_part_types(from_quorum=True, **LIMIT):  # They would be lost.
+        client.delete_part_type(part_type.name, **LIMIT)
+    bank = Bank(client, "main")
+    manifest = client.get_manifest(bank.name, **LIMIT)
+    blobs = open_blob_store(cluster.get_directory(2, bank.name))
+    wait_until(lambda: not blobs.find_missing(manifest.list_blobs()))
+    wait_until(
+        lambda: read_ledger_chunk(blobs, manifest.ledger).entries[0].contribution.blob in blobs
+    )
+    wait_until(lambda: cluster.has_files(2, bank.name))
+    cluster.kill_node(2)
+    bank.move_to("second")
+    cluster.wait_until_freed(bank.name, (0, 1))
+    for index in GROUPS["second"]:
+        cluster.kill_node(index)
+        shutil.rmtree(cluster.get_data_directory(index))
+    cluster.start_node(2)
+    message = f"deleting the moved {bank.name} failed"
+    wait_until(lambda: message in cluster.get_log_path(2).read_text())
+    cluster.start_all_nodes()
+    cluster.wait_until_freed(bank.name, [2])
     bank.check_rows()
 
 

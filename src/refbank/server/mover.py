@@ -10,15 +10,20 @@ import contextlib
 import functools
 import logging
 import shutil
+from collections import Counter
 from collections.abc import Callable, Iterator
 
-from refbank.errors import RefbankError
+import msgspec
+
+from refbank.errors import RefbankError, UnavailableError
 from refbank.failpoints import trigger_failpoint, wait_at_failpoint
+from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import Problem
 from refbank.protocol.moves import Move
 from refbank.quorum import is_majority
 from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
 from refbank.server.archive.archives import Archives
+from refbank.server.archive.entry_copies import MISSING_BLOBS_PATH
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.moves import MoveSnapshot
 from refbank.server.concurrency import SingleFlight, log_failure
@@ -82,7 +87,7 @@ class Mover:
 
     async def _copy_temporary_blobs(self, archive: Archive, source: str) -> None:
         """One may have been deleted by now, but only a majority of `source` can confirm that."""
-        digests = await archive.list_temporary_blobs()
+        digests = await archive.list_temporary_blobs() | await archive.list_served_blobs()
         try:
             await archive.fetcher.fetch_blobs(digests)
         except MissingBlobError:
@@ -148,9 +153,36 @@ class Mover:
 
     # The source
 
+    async def _check_group_copies(self, archive: Archive, digests: list[str]) -> None:
+        """Raise unless a majority of the part type's group has each blob that this node has."""
+        group = archive.list_group()
+        absent = await asyncio.to_thread(archive.store.blobs.find_missing, digests)
+        counts = Counter(dict.fromkeys(set(digests).difference(absent), 0))
+        for member in self._peers.list_admitted(group):
+            path = MISSING_BLOBS_PATH.format(part_type=archive.name)
+            with contextlib.suppress(UnavailableError):
+                body = await self._peers.call_peer(member, "POST", path, message=list(counts))
+                counts.update(counts.keys() - msgspec.json.decode(body, type=set[str]))
+        for digest, count in counts.items():
+            if not is_majority(count, len(group)):
+                raise UnavailableError(
+                    f"{count} of the group's {len(group)} nodes have blob {digest}"
+                )
+
     async def _delete_archive(self, archive: Archive) -> None:
-        """An orphan keeps the whole directory, until it is restored or discarded."""
-        await archive.reconcile_copies()
+        """An orphan keeps the whole directory, until it is restored or discarded.
+
+        A disaster can take the group's copies after the move, so they are counted again.
+        """
+        tail, history = await archive.reconcile_copies(), archive.store.history
+        for _, digests in await asyncio.to_thread(list, history.iterate_permanent_blobs(0)):
+            for start in range(0, len(digests), PAGE_SIZE):
+                await self._check_group_copies(
+                    archive, decode_digests(digests[start : start + PAGE_SIZE])
+                )
+        others = [*tail.list_blobs(), *await archive.list_temporary_blobs()]
+        for start in range(0, len(others), PAGE_SIZE):
+            await self._check_group_copies(archive, others[start : start + PAGE_SIZE])
         await self._catalog.save_catalog()  # This node must not return as one of the group.
         is_rolled_back = archive.name in self._catalog.rollbacks
         if not (archive.orphans or archive.lost_records or is_rolled_back):

@@ -357,12 +357,15 @@ class Archive:
         return list_held_blobs(result.records, self.name)
 
     async def list_temporary_blobs(self) -> set[str]:
-        """Return those of the live records, the held uploads and the retained versions."""
+        """Return those of the live records and of the held uploads."""
         records = (await self._read_tail()).records
         digests = set(list_live_blobs(self.store.history.records.compute_latest(records)))
-        digests.update(await self._list_held_blobs(), await self._list_retained_blobs())
+        return digests.union(await self._list_held_blobs())
+
+    async def list_served_blobs(self) -> set[str]:
+        """Return the recomputable blobs of the retained versions and of the channels."""
         state = self._catalog.channels.get(self.name, ChannelState())
-        return digests | await self._list_channel_blobs(state)
+        return await self._list_retained_blobs() | await self._list_channel_blobs(state)
 
     async def reconcile_copies(self) -> Tail:
         """Update `orphans`, delete published copies, and copy and return the tail."""
@@ -489,9 +492,7 @@ class Archive:
             await self.fetcher.fetch_blobs(await self._list_held_blobs())
         # Recomputable blobs may have left retention on the other nodes; nothing waits for them.
         with contextlib.suppress(MissingBlobError):
-            state = self._catalog.channels.get(self.name, ChannelState())
-            digests = await self._list_retained_blobs() | await self._list_channel_blobs(state)
-            await self.fetcher.fetch_blobs(digests)
+            await self.fetcher.fetch_blobs(await self.list_served_blobs())
         self._repaired_version = version
         if is_complete:
             delay_seconds = min(100 * (time.monotonic() - started_at), 3600.0)

@@ -193,6 +193,9 @@ class BlobFetcher:
         own, group = self._peers.member, self._catalog.list_holders(self._part_type)
         named = [m for m in self._catalog.list_members() if m.node_id == source_id]
         holders = named + rank_members([m for m in group if m not in named], digest + own.node_id)
+        if self._is_holder and (move := self._catalog.moves.get(self._part_type)):
+            # After a disaster, a node of the former group may have the last copy.
+            holders += [m for m in self._catalog.list_group(move.source) if m not in holders]
         writable = self._peers.list_writable(holders)
         # A slow node that is named may be the only one that has the blob.
         holders.sort(

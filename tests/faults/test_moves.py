@@ -372,3 +372,25 @@ def test_recovery_continues_a_move_and_the_drained_group_is_removable(tmp_path):
             client.remove_member(f"node-{index}", **LIMIT)
         bank.check_rows()  # The client still prefers the removed nodes.
         cluster.run_command("verify", bank.name)
+
+
+def test_source_keeps_the_last_copy_after_a_recovery_from_snapshots(tmp_path):
+    with MoveCluster(tmp_path, "sqlite") as cluster:
+        bank = Bank(cluster.create_client(), "main")
+        for index in range(6):
+            cluster.kill_node(index)
+            shutil.copytree(cluster.get_data_directory(index), tmp_path / f"snapshot-{index}")
+        cluster.start_all_nodes()
+        bank.move_to("second")
+        cluster.wait_for_state(bank.name, "complete")
+        for index in range(6):
+            cluster.kill_node(index)
+        for index in range(1, 6):  # The snapshot of node-0 is the only one after the move.
+            shutil.rmtree(cluster.get_data_directory(index))
+            shutil.copytree(tmp_path / f"snapshot-{index}", cluster.get_data_directory(index))
+        cluster.run_command("cluster", "recover", "--yes", config_path=cluster.get_config_path(0))
+
+        cluster.start_all_nodes()
+        cluster.wait_until_freed(bank.name, GROUPS["main"])
+        cluster.run_command("verify", bank.name)
+        bank.check_rows()

@@ -213,6 +213,9 @@ class BlobFetcher:
     def _list_other_urls(self, member: Member, digest: str) -> list[str]:
         """Return where a late download from `member` may continue."""
         holders = [m for m, is_relay in self._list_sources(digest, None) if not is_relay]
+        holders = [
+            m for m in holders if m.group in self._catalog.list_holding_groups(self._part_type)
+        ]
         return [m.url for m in holders if m != member and self._peers.get_state(m)]
 
     def _list_plant_nodes(self) -> list[Member]:

@@ -1,6 +1,5 @@
 """Part types move between two storage groups of real processes."""
 
-import contextlib
 import itertools
 import json
 import shutil
@@ -81,12 +80,23 @@ class MoveCluster(LocalCluster):
     def get_directory(self, index, name):
         return find_part_type_directory(self.get_data_directory(index), name)
 
-    def wait_for_state(self, name, state, indices=range(6)):
-        def has_state(index):
-            move = Catalog(self.get_data_directory(index) / "catalog", ()).moves.get(name)
-            return move is not None and move.state == state
+    def read_state(self, index, name):
+        move = Catalog(self.get_data_directory(index) / "catalog", ()).moves.get(name)
+        return move and move.state
 
-        wait_until(lambda: all(map(has_state, indices)))
+    def start_move(self, bank, group):
+        """A failpoint must keep the move from completing."""
+        timeouts = itertools.chain([0.5, 1.0, 2.0], itertools.repeat(5.0))
+
+        def request_move():
+            with pytest.raises(errors.UnavailableError):
+                bank.client.move_part_type(bank.name, group, timeout_seconds=next(timeouts))
+            return self.read_state(0, bank.name) in ("copying", "switched")
+
+        wait_until(request_move)
+
+    def wait_for_state(self, name, state, indices=range(6)):
+        wait_until(lambda: all(self.read_state(index, name) == state for index in indices))
 
     def has_files(self, index, name):
         directory = self.get_directory(index, name)
@@ -123,10 +133,6 @@ class Bank:
         with pytest.raises(errors.HeldForReviewError) as caught:
             (client or self.client).submit_contribution(self.name, rows, **options)
         return caught.value.contribution_id
-
-    def start_move(self, group):
-        with contextlib.suppress(errors.UnavailableError):
-            self.client.move_part_type(self.name, group, timeout_seconds=0.5)
 
     def move_to(self, group):
         assert self.client.move_part_type(self.name, group, **LIMIT).group == group
@@ -204,9 +210,19 @@ def test_source_stays_needed_until_the_target_has_its_last_data(cluster, client)
     counters = (9, 1, *[0] * (COUNTER_COUNT - 2))
     tallies = TallyBatch(1, (Tally(int(time.time() // 3600), 1, 1, counters),))
     client.send_station_report(bank.name, "s", StationReport(session_id="a", tallies=tallies))
-    assert (counts := client.count_verdicts(bank.name, **LIMIT)).rows
+
+    def has_counts():
+        rows = client.count_verdicts(bank.name, **LIMIT).rows
+        return [(row.pass_count, row.fail_count) for row in rows] == [(9, 1)]
+
+    def is_removal_refused():
+        with pytest.raises(errors.UnavailableError) as caught:
+            client.remove_member("node-3", timeout_seconds=2)
+        return "without a majority" in str(caught.value)
+
+    wait_until(has_counts)
     with cluster.hold_tasks("move-copied"):
-        bank.start_move("main")
+        cluster.start_move(bank, "main")
         log_paths = list(map(cluster.get_log_path, GROUPS["main"]))
         wait_until(
             lambda: all(f"copied part_type={bank.name} " in p.read_text() for p in log_paths)
@@ -221,8 +237,7 @@ def test_source_stays_needed_until_the_target_has_its_last_data(cluster, client)
         client.move_part_type(bank.name, "second", **LIMIT)
     with pytest.raises(errors.UnavailableError):
         client.approve_contribution(bank.name, held_id, timeout_seconds=2)
-    with pytest.raises(errors.UnavailableError, match="without a majority"):
-        client.remove_member("node-3", timeout_seconds=2)
+    wait_until(is_removal_refused)
 
     cluster.start_all_nodes()
     bank.move_to("main")
@@ -230,7 +245,7 @@ def test_source_stays_needed_until_the_target_has_its_last_data(cluster, client)
     client.approve_contribution(bank.name, held_id, **LIMIT)
     assert client.evaluate_version(bank.name, **LIMIT).good_count == 1
     bank.check_rows()
-    assert client.count_verdicts(bank.name, **LIMIT) == counts
+    wait_until(has_counts)
 
 
 def test_paused_writers_of_the_source_count_the_target(cluster, client, pool):
@@ -309,7 +324,7 @@ def test_cancellation_and_deletion_free_the_target(cluster, client):
     bank = Bank(client, "main")
     for is_deleted in (False, True):
         with cluster.hold_tasks("move-copied"):
-            bank.start_move("second")
+            cluster.start_move(bank, "second")
             wait_until(lambda: all(cluster.has_files(i, bank.name) for i in GROUPS["second"]))
             if is_deleted:
                 client.delete_part_type(bank.name, **LIMIT)
@@ -332,17 +347,16 @@ def test_orphan_stays_on_the_source_until_it_is_restored(cluster, client):
     with cluster.hold_tasks(f"merge-{other.name}"):
         receipt = other.submit_rows()
         source, target = (cluster.get_directory(3, item.name) for item in (other, bank))
-        (entry,) = wait_until(
-            lambda: [e for e in EntryCopies(source).list_entries() if e.receipt == receipt]
-        )
+        entry = wait_until(lambda: EntryCopies(source).find_contribution(receipt.contribution_id))
+        wait_until((source / "blobs" / entry.blob).exists)
         contribution_id = compute_contribution_id(bank.name, "s", receipt.digest)
         receipt = replace(receipt, part_type=bank.name, contribution_id=contribution_id)
-        shutil.copy(source / "blobs" / entry.blob, target / "blobs")
+        open_blob_store(target).write([open_blob_store(source).read(entry.blob)])
         EntryCopies(target).write_entries([replace(entry, receipt=receipt)])
     bank.rows.append(other.rows[-1])
     bank.move_to("main")
     cluster.wait_until_freed(bank.name, (4, 5))
-    assert [item.node_ids for item in client.list_orphans(**LIMIT)] == [("node-3",)]
+    wait_until(lambda: [item.node_ids for item in client.list_orphans(**LIMIT)] == [("node-3",)])
     client.restore_orphans(bank.name, [contribution_id], **LIMIT)
     cluster.wait_until_freed(bank.name, [3])
     bank.check_rows()
@@ -353,7 +367,7 @@ def test_recovery_continues_a_move_and_the_drained_group_is_removable(tmp_path):
         bank = Bank(client := cluster.create_client(), "second")
         with cluster.hold_tasks(f"merge-{bank.name}"), cluster.hold_tasks("move-switched"):
             bank.submit_rows()
-            bank.start_move("main")
+            cluster.start_move(bank, "main")
             cluster.wait_for_state(bank.name, "switched")
             bank.submit_rows()
             for index in range(6):

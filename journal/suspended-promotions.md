@@ -42,6 +42,8 @@ Only the chosen one was built.
   all new then kept `stable` for good. That evidence was weak anyway: such a station may have been off.
 - A registration's record and its revision are two transactions. A follower could copy the first alone,
   and the restored cluster would have been suspended for nothing. The second now has a pending record too.
+- A suspended head named only the surviving revision, and replaced the station's evidence. A second recovery
+  of the same snapshot then promoted the resent rows. The head now names the lost revision.
 
 ## What remains
 

@@ -196,6 +196,31 @@ def test_stable_stays_until_a_lost_policy_is_repeated(clientless_line, tmp_path)
         assert (channel.policy, channel.is_suspended) == ("manual", False)
 
 
+def test_a_lost_policy_suspends_stable_after_a_second_recovery_of_the_snapshot(
+    clientless_line, tmp_path
+):
+    line, name = clientless_line, clientless_line.part_type
+    with LocalCluster(tmp_path / "cluster", 1, "etcd") as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(100))
+        take_snapshot(cluster, tmp_path / "first")
+        subprocess.run(["cp", "-a", tmp_path / "first", tmp_path / "second"], check=True)
+        line.client.set_promotion_policy(name, "manual")
+        with line.open_station(client=cluster.create_client()) as station:
+            station.add_approved_patches(create_defect(line))
+            line.sync_station(station)
+        for snapshot_name in "first", "second":
+            recover_snapshot(cluster, tmp_path / snapshot_name)
+            line.client = cluster.create_client()
+            with line.open_station(client=cluster.create_client()) as station:
+                (receipt,) = line.sync_station(station)
+                station.sync_contributions()  # It replaces its head of the earlier epoch.
+            channel = line.client.get_channel(name)
+            assert channel.is_suspended
+            assert channel.version < line.client.wait_until_published(receipt)
+
+
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_a_recovery_of_an_unprotected_part_type_stops_no_line(
     clientless_line, tmp_path, has_backup

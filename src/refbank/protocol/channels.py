@@ -93,6 +93,12 @@ class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         """It rises with each change to the policy or to the protected defects."""
         return self.policy_revision + self.gate_revision
 
+    @property
+    def signed_revision(self) -> int:
+        """A head names a lost revision too, since it replaces the stations' evidence of that."""
+        lost_revision = self.suspension.lost_revision if self.suspension else 0
+        return max(self.protection_revision, lost_revision) if self.stable else 0
+
     def list_pointers(self) -> list[VersionPointer]:
         """Return the versions whose blobs the nodes retain."""
         return [pointer for pointer in (self.stable, self.candidate) if pointer and pointer.version]

@@ -428,7 +428,7 @@ class Catalog:
             earlier_epochs=self._epoch_lineage[:-1],
             removal_revision=(marker.revision if marker else 0) if is_upgraded else None,
             stable=self.get_separate_stable(part_type.name),
-            protection_revision=channel.protection_revision if channel and channel.stable else 0,
+            protection_revision=channel.signed_revision if channel else 0,
         )
 
     def _sign_head(self, key: SigningKey, name: str) -> SignedHead:

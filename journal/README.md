@@ -66,6 +66,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Disk space for compaction, and cgroup limits](compaction-space.md)
 - [Exact farthest-first selection through the search index](coreset-greedy.md)
 - [One merge on many cores and nodes](divided-merges.md)
+- [Where the time goes from an upload to a version](time-in-a-merge.md)
 - [The root of the merge: swap, and evict the row that covers less](coreset-root.md)
 - [The coverage state on disk](coreset-state.md)
 - [Bounding a merge on any data](merge-cost.md)
@@ -140,6 +141,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Returning nodes](metadata-returning-nodes.md)
 - [The two metadata stores](metadata-stores.md)
 - [Deleting a part type, and reusing its name](part-type-lifecycle.md)
+- [Moving a part type between storage groups](part-type-moves.md)
 - [Retractions and revocations that a backup lacks](restore-safety.md)
 - [A cluster that has gone back in time](rollbacks.md)
 

@@ -19,6 +19,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Search: leaf planes and integer stages for real features](search-leaf-planes.md)
 - [Search: a review of the leaf planes' margins](search-margins-review.md)
 - [Search: added rows, and mixtures unlike the profiles](search-mixtures.md)
+- [Search: what limits the scan of real features](search-real-limits.md)
 - [Search: codes in memory, rows in a source](search-row-source.md)
 - [Search: the scan loop, and the limits that remain](search-scan-loop.md)
 - [Search: scanning leaves in stages](search-stages.md)

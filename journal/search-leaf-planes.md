@@ -100,3 +100,5 @@ distance, and the answer is 8.1. With the patch itself in its place, 9.5% of the
 instead of 28%. The quantization errors add 2 points to that.
 
 `isotropic` is unchanged, and still misses 150 times a flat scan: it reads every code once.
+
+[A later entry](search-real-limits.md) changes the rounds of k-means and the limit on the survival.

@@ -45,7 +45,10 @@ and defers nothing until all have receipts, or after a restore.
 Hour 6 of the first working set spent 3.1 s on second and third rows, which only select redundant patches, while the
 budget left room for none. Such a patch now has no fallback distance, and is due once the backlog has ended. Those
 searches also stop at any row within at most 1.15 thresholds. With 1.1, they took 38 µs on the quarter, and a first row 52.
-Neither release was run for six wide hours, nor release 0.5.0 on the quarter.
+Release 0.5.0 was run neither for six wide hours nor on the quarter.
+
+**Six wide hours,** later, in one run on four Zen 5 cores with the faster search: 44.8, 42.3, 43.6, 31.8, 30.4 and 53.8 CPU
+seconds, a ratio of 1.20. The backlog ended in hour 6, which was the slowest; no later hour was run. The station stored 10 GB.
 
 **Groups.** A selection costs its candidates times its size: 89 s for the wide hour, and 9 s for the quarter. Yet their
 radii were 5.33 and 5.38, since a real patch is redundant mostly with its neighbors in the same image. Four independent

@@ -3,7 +3,7 @@
 ## Problem
 
 A station of 4 cores had a p99 of 77 to 89 ms on 2M real rows. The target is 50 ms, also during updates and its own sync.
-This entry covers all but the search kernel. **The target was not measured.** The four cores were shared, at a load average
+This entry covers all but the search kernel. **The target was measured only [later](time-in-a-station.md).** The four cores were shared, at a load average
 of 12 to 130 on 32, so only CPU times and ratios within one run mean anything. The kernel was that of release 0.5.0.
 
 ## The overhead

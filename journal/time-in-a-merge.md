@@ -146,3 +146,23 @@ the cause was not separated.
    single runs on different days, beside other benchmarks.
 4. **A large upload takes 55 ms of three event loops,** for 12 requests and about 75 hops to threads. The profile is
    flat: a third each in the interpreter and the kernel, and 8% in encryption. Transfers would have to leave the loops.
+
+## From an approval to a verdict
+
+`python -m benchmarks.uploads.freshness`, in single runs with Python 3.11. All five stations share one process.
+
+| Part type; machine | Sync; publication; replica, s | In all, s |
+| --- | --- | --- |
+| Idle; four Zen 5 cores | Medians 0.4; 0.3; 0.2 | Median 0.88, at most 1.09 |
+| Idle; Zen 3 | Medians 0.5; 0.4; 0.3 | Median 1.15, at most 1.24 |
+| Busy; Zen 3, two cores for the stations | Medians 3.8; 1.5; 5.1 | Median 12.6, at most **65.7** |
+| Busy; Zen 3, 20 cores for them | From 0.6 to 12.6; 0.4 to 3.2; from 4.1 to 15.4 | 7 to **29**, for the first 7 of 16 trials |
+
+**The busy case is not settled.** In the last run, the stations' steps grew with time, and no further trial ended in
+the 45 s before its timeout. Three more runs reached a timeout of 130 s without a result. One logged that a replica
+could not fetch a blob, which had left the last three versions. Publications were fast in every finished trial, so
+the stations' replicas are the suspect, or the interpreter lock that they share here. The cause was not found, and no
+earlier commit ran beside it.
+
+Outside a flood, a merge now waits at most 10 s for further uploads. It had waited a second for each 4 MiB, and so,
+by calculation, a minute at 1.5 times this benchmark's rate. That gain was not measured.

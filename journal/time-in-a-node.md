@@ -109,4 +109,30 @@ Three nodes of 3 cores, with 400,000 real rows at 48 parts/s, alternating twice:
 
 So only the start had regressed. Timers in a node showed that workers allocated their workspaces during live parts, for 10
 to 50 ms each: at the first merged parts, and all again whenever a version added a subindex. The loader now allocates them
-before a version is served.
+before a version is served. Three more starts had 110, 77 and 972 ms; in the last, the host withheld the cores for 53 s in all.
+
+## The result at full size
+
+16 virtual Zen 5 cores of an otherwise idle machine; [the benchmarks](../docs/benchmarks.md#scoring-through-a-cluster) have
+each trial's p99. This is the first of the three trials. It also has the search's later gain of about 10%.
+
+| ms | 24 parts/s: typical | Slowest 1% | 48 parts/s: typical | Slowest 1% |
+| --- | --- | --- | --- | --- |
+| Receive and decrypt | 1.6 | 3.8 | 2.2 | 5.1 |
+| Queue | 20 | 77 | 26 | 144 |
+| Search, beside the next two | 33 | 31 | 33 | 35 |
+| Reply | 1.4 | 1.1 | 1.3 | 1.6 |
+| **Latency at the client: p50; p99** | 55 | 121 | 67 | 212 |
+| The search's CPU time | 157 | 154 | 164 | 178 |
+
+**The target of 1.5 parts/s a core is missed.** With 157 ms a part, a line needs L = 59 ms. An ideal queue and 7 ms outside
+of it would give a p99 of 107 ms at 24 parts/s, and the node has 1.13 to 1.27 times that. What stands in the way is the CPU time
+of a part with all cores busy: by that ratio, 1.5 parts/s a core need at most 115 ms. On 12 cores, one index took 101 to 154 ms
+on one thread, 125 to 133 on all cores separately, and the workers 151 to 158. So sharing a search costs up to 20%. The likely
+cause is that each thread reads all patches' slots and their changing bounds from other cores; that was not measured.
+
+- **`overlapping` gained nothing.** Its trials are no better than those of 0.5.0, and may be worse. They were meant to alternate,
+  but the copied cluster had the same port, so the new client reached the old node: 60, 69 and 67 ms at 128 parts/s, and 93, 102 and
+  100 at 256. The new node ran afterwards. On Zen 3, three alternations gave 170, 187 and 141 ms at 128 parts/s, against 742 (on a contended host), 180 and 157.
+- **Three nodes of 8 cores** had a p99 of 88, 110 and 135 ms at 24, 36 and 48 parts/s, in single trials of 12 s. The faults ran at 70% of 36.
+  The compaction of 2M rows was stopped before it was due, so it has no figure.

@@ -160,9 +160,33 @@ the cause was not separated.
 
 **The busy case is not settled.** In the last run, the stations' steps grew with time, and no further trial ended in
 the 45 s before its timeout. Three more runs reached a timeout of 130 s without a result. One logged that a replica
-could not fetch a blob, which had left the last three versions. Publications were fast in every finished trial, so
-the stations' replicas are the suspect, or the interpreter lock that they share here. The cause was not found, and no
-earlier commit ran beside it.
+could not fetch a blob, which had left the last three versions.
+
+**An earlier commit has the same stalls.** b832e0b1, the source of the 25.6 s, alternated three times with 3b9f15b2 on
+an idle EPYC with 20 cores for the stations. Each run was stopped after 97 s, about 50 s into its 12 trials:
+
+| Runs 1; 2; 3 | b832e0b1 | 3b9f15b2 |
+| --- | --- | --- |
+| Finished trials | 8; 5; 2 | 5; 6; 2 |
+| The longest of them, s | 27; 21; 10 | 26; **37**; 6 |
+| From the last of them to the stop, s | 8; 19; **40** | 11; 6; **45** |
+| Longest `load_head`, s | 27; 14; 16 | 14; 15; 21 |
+| Longest `replace_own_layouts`, s | 18; 14; 19 | 21; 13; 30 |
+| Time in the loader threads' tasks, s | 79; 101; 94 | 137; 104; 119 |
+
+So 25.6 s was no bound. The undelivered blob was logged in the first run of b832e0b1. The loaders now take about a
+quarter longer, which no run attributed to a commit, and a smaller regression of the whole cannot be excluded.
+Publications took at most 3.8 s. The interpreter lock is not the cause: a sleeping thread woke 1 ms late on average,
+and at most 20 ms.
+
+The time goes to the replicas' updates, for which a sync also waits. One run of 3b9f15b2 on four Zen 5 cores, shared
+with the nodes, sampled their awaits (5 s of warmup, 12 trials, at most 20.4 s). Of 148 s in the five `load_head`, 38 s
+waited for the download lock that a PC's stations share, 19 s downloaded, and 45 s opened shards; the rest was not
+listed. Of that lock and download time, 43 s were in `_collect_rows`, which fetches deltas one at a time while a
+replica lacks a compaction's bases. Nodes offer only three versions, which here last about 8 s, and a move to new bases
+took up to 16 s. A replica that is four versions behind then waits for the bases, as one logged, and a base download
+can lose its blobs. Retention by time, and one fetch for all deltas, are the candidates. Neither was tried, nor was a
+station with a PC of its own, so it is not shown how much of the stall is due to each.
 
 Outside a flood, a merge now waits at most 10 s for further uploads. It had waited a second for each 4 MiB, and so,
 by calculation, a minute at 1.5 times this benchmark's rate. That gain was not measured.

@@ -24,3 +24,12 @@ heartbeat. This costs one heartbeat and one warning.
 
 `time.monotonic` stops during a suspend on Linux, so confirmation ages and this limit use
 `CLOCK_BOOTTIME`. The wall clock was rejected, because it can be set back.
+
+## A full disk keeps `"auto"` on its replica
+
+The campaign's `fill_line_disk` failed once in CI. The replica stayed on version 20 with ENOSPC, so the station tried
+the cluster first, and fell back whenever its floor could not be stored. One of those writes succeeded, since the disk
+had some space for a moment. The floor was then 24, and after a restart without a network, no version could be used.
+
+Now a station whose update fails with ENOSPC, or finds less than its reserve, does not try the cluster. It reports
+the stuck replica, and the removal guard applies. With the reserve intact, it still moves to the cluster.

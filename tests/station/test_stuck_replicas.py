@@ -13,6 +13,7 @@ from refbank import Client, errors
 from refbank.client import version_source
 from refbank.protocol import heads
 from refbank.protocol.connection import Connection
+from refbank.replication.resources import check_disk_space
 from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.station import floor
 from refbank.station.inspection import freshness, removal_tracker, scoring_paths
@@ -199,6 +200,24 @@ def test_stuck_replica_is_a_problem_without_any_retraction(line, downloads):
         line.wait_until(lambda: "station_replica_stuck" in line.list_problem_kinds())
         downloads.fault = None
         line.wait_until(lambda: "station_replica_stuck" not in line.list_problem_kinds())
+
+
+def test_a_full_disk_that_can_still_store_a_floor_keeps_auto_on_its_replica(line, downloads):
+    station, part, _ = open_with_approved_defect(line, scoring="auto")
+    with station:
+        version, downloads.fault = station.inspect_part(part).version, "full"
+        line.publish_vectors(line.sample_patches(10))
+        line.wait_until(lambda: station._components.paths.get_status().is_blocked)
+        verdict = station.inspect_part(part, timeout_seconds=120)
+        assert (verdict.scoring, verdict.version) == ("local", version)
+
+
+@pytest.mark.parametrize(("free_bytes", "expected_path"), [(49, "local"), (50, "cluster")])
+def test_auto_leaves_its_replica_only_while_the_disk_has_its_reserve(free_bytes, expected_path):
+    with pytest.raises(errors.UnavailableError) as caught:
+        check_disk_space(100, free_bytes, 1000)
+    status = ReplicaStatus(version=1, error=caught.value, is_blocked=True, failing_since=0.0)
+    assert status_module.select_paths("auto", status, 1, 1.0).paths[0] == expected_path
 
 
 def test_update_without_an_error_is_stuck_after_15_minutes():

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 from collections.abc import Collection
 
 from refbank.errors import UnavailableError
@@ -17,6 +18,16 @@ class ResourceError(UnavailableError):
     """This PC lacks the disk space or the memory for a replica."""
 
 
+class DiskReserveError(ResourceError):
+    """The disk lacks even the space that is left for the station's own state."""
+
+
+def is_disk_full(error: Exception | None) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return isinstance(error, DiskReserveError)
+
+
 def estimate_download_bytes(manifest: Manifest, missing_digests: Collection[str]) -> int:
     row_count = 0.0
     for shard in manifest.shards:
@@ -29,7 +40,8 @@ def estimate_download_bytes(manifest: Manifest, missing_digests: Collection[str]
 def check_disk_space(download_bytes: int, free_bytes: int, total_bytes: int) -> None:
     reserve_bytes = min(_MAX_DISK_RESERVE_BYTES, int(_DISK_RESERVE_SHARE * total_bytes))
     if download_bytes > 0 and download_bytes + reserve_bytes > free_bytes:
-        raise ResourceError(
+        error_type = DiskReserveError if free_bytes < reserve_bytes else ResourceError
+        raise error_type(
             f"the replica needs {download_bytes + reserve_bytes:,} bytes of free disk space in "
             f"state_directory, which has {free_bytes:,}"
         )

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
+from refbank.replication.resources import is_disk_full
 from refbank.search import Residency
 
 ScoringMode = Literal["auto", "local", "cluster"]
@@ -108,6 +109,8 @@ def select_paths(
             return PathChoice(("local", "cluster"), "the replica is loaded")
         return PathChoice(("local",), "the replica is loaded")
     reason = f"the replica cannot load version={status.head_version}: {status.describe_lag(0)}"
-    if mode == "auto" and status.has_failed(now):
+    # A full disk stores a floor only now and then. Once it has stored one above the replica, no
+    # path can judge on later versions or in an outage.
+    if mode == "auto" and status.has_failed(now) and not is_disk_full(status.error):
         return PathChoice(("cluster", "local"), reason)
     return PathChoice(("local",), reason)

@@ -42,7 +42,8 @@ The campaigns had 5 nodes and etcd.
 | 9302 | 10 chosen ones, with `--bank-scale 30` | Stopped in the second; likewise |
 
 Running those two at once, beside other tests on four cores, was a mistake: one fault took over 10 minutes.
-**So no drawn campaign, and none with large banks, has checked these changes.**
+A later run of seed 9301 on 5d116de8, with 14 drawn faults, had no violation in 247 versions, 10,409 scores and 675
+acknowledged writes. **No long campaign, and none with large banks, has checked these changes.**
 
 | Scenario | Result |
 | --- | --- |

@@ -366,7 +366,8 @@ def test_recovery_reports_what_it_cannot_recover(open_cluster, tmp_path):
         kill_nodes(cluster)
         delete_store(cluster)
         directory = cluster.get_data_directory(0)
-        blob = EntryCopies(find_part_type_directory(directory, "a")).list_entries()[0].blob
+        copies = EntryCopies(find_part_type_directory(directory, "a"))
+        blob = copies.find_contribution(receipt.contribution_id).blob
         (find_part_type_directory(directory, "a") / "blobs" / blob).write_bytes(b"corrupt")
         for index in (1, 2):
             shutil.rmtree(cluster.get_data_directory(index))

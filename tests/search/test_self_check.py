@@ -6,7 +6,7 @@ import pytest
 from refbank.search import ExactIndex, KernelCheckError, compile_kernels, search_indexes
 from refbank.search.cpu import self_check
 from refbank.search.cpu.format import centers, leaf_planes, planes, segment, separators
-from refbank.search.cpu.query import query
+from refbank.search.cpu.query import query, workspace
 from refbank.search.cpu.query.workspace import collect_counters
 from refbank.search.cpu.runtime import distances
 
@@ -76,7 +76,10 @@ def test_wrong_exclusion_radii_are_noticed(index, monkeypatch):
         compile_kernels()
 
 
-def test_check_reaches_every_stage_and_runs_once(index):
+@pytest.mark.parametrize("is_pool_empty", [False, True])
+def test_check_reaches_every_stage_and_runs_once(index, is_pool_empty):
+    if is_pool_empty:  # Later scopes then replace the workspaces that counted the earlier ones.
+        workspace._idle_workspaces.clear()
     collect_counters()
     compile_kernels()
     assert all(collect_counters().values())

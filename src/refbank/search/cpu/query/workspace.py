@@ -302,6 +302,7 @@ SEARCH = StructType(
 
 _SPARE_COLUMN_COUNT = 256  # for the subindexes that updates add
 _idle_workspaces: deque[tuple[tuple[int, ...], Struct]] = deque(maxlen=64)
+_discarded_counters = COUNTERS.allocate(1)  # of the workspaces that were too small
 
 
 @compile_inline
@@ -452,6 +453,7 @@ def acquire_workspace(min_sizes: tuple[int, ...]) -> tuple[tuple[int, ...], Stru
             if all(map(operator.ge, sizes, min_sizes)):
                 return sizes, workspace
             new_sizes = tuple(map(max, sizes, new_sizes))
+            _discarded_counters.view(np.int64)[:] += workspace.get_field("counters").view(np.int64)
     return new_sizes, _allocate_workspace(*new_sizes)
 
 
@@ -483,8 +485,8 @@ def release_workspace(sizes: tuple[int, ...], workspace: Struct) -> None:
 def collect_counters() -> dict[str, int]:
     """Return and reset the work done by finished searches. Call it while no search is running."""
     totals = dict.fromkeys(COUNTERS.fields, 0)
-    for _, workspace in _idle_workspaces:
-        counters = workspace.get_field("counters")
+    idle_counters = [workspace.get_field("counters") for _, workspace in _idle_workspaces]
+    for counters in _discarded_counters, *idle_counters:
         for name in totals:
             totals[name] += int(counters[name][0])
         counters.fill(0)

@@ -18,9 +18,9 @@ from pathlib import Path
 import numpy as np
 
 from refbank import Client, Station
+from refbank.compute.compiler import INSTRUCTION_SET
 from refbank.errors import ConflictError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 
 DIMENSION = 96
 TIMEOUT_SECONDS = 600

@@ -9,8 +9,8 @@ import secrets
 import numpy as np
 
 from benchmarks.search.workloads import create_workload, scan_with_numpy
+from refbank.compute.compiler import INSTRUCTION_SET
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 from refbank.simulation.mixture import PROFILES
 
 ROW_COUNT = 2_000_000

@@ -65,7 +65,7 @@ class Searcher:
 
 
 def start_searchers(options):
-    from refbank.search.cpu.runtime.compiler import CPU_FEATURES
+    from refbank.compute.compiler import CPU_FEATURES
     from refbank.search.cpu.runtime.tiles import request_tiles
 
     searchers = {"refbank": Searcher(sys.executable, options.directory)}

@@ -9,14 +9,14 @@ import numpy as np
 from numba import int8, int32, int64, njit, uint8
 from numba.types import CPointer
 
-from refbank.search.cpu.runtime.products import multiply_tile
-from refbank.search.cpu.runtime.simd import convert_to_float, create_zeros, reduce_sum
-from refbank.search.cpu.runtime.structs import (
+from refbank.compute.simd import convert_to_float, create_zeros, reduce_sum
+from refbank.compute.structs import (
     StructType,
     allocate_aligned,
     create_struct,
     view_struct,
 )
+from refbank.search.cpu.runtime.products import multiply_tile
 
 RANK = 256
 BLOCK_BYTES = 64 * RANK

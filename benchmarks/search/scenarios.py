@@ -19,9 +19,9 @@ from benchmarks.search.workloads import (
     time_parts,
 )
 from refbank.banks.layout import train_router
+from refbank.compute.compiler import INSTRUCTION_SET
 from refbank.search import ExactIndex, compile_kernels, search_indexes
 from refbank.search.cpu.query.workspace import collect_counters
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
 
 SHARD_COUNT = 4
 ROUTER_SAMPLE_ROWS = 2**19

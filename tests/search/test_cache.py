@@ -37,7 +37,7 @@ def test_cache_depends_on_callees_and_on_the_cpu(package):
     assert measure_distance(package) == "5.0 compiled"
     assert measure_distance(package) == "5.0 cached"
     assert measure_distance(package, NUMBA_CPU_NAME="generic") == "5.0 compiled"
-    callee = package / "search" / "cpu" / "runtime" / "simd.py"
+    callee = package / "compute" / "simd.py"
     callee.write_text(
         callee.read_text().replace("_type, name)", '_type, name.replace("sqrt", "fabs"))')
     )

@@ -15,7 +15,7 @@ import resource, sys, tempfile
 if "read-only" in sys.argv:
     tempfile.TemporaryFile = lambda **_: open("/", "w")
 
-from refbank.search.cpu.runtime.compiler import compile_cached
+from refbank.compute.compiler import compile_cached
 
 INCREMENT = 1
 

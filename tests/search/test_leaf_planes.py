@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
+from refbank.compute.threads import redirect_threads
 from refbank.errors import InvalidInputError
 from refbank.replication.residency import estimate_row_bytes
 from refbank.search import (
@@ -30,9 +31,9 @@ from refbank.search.cpu.indexing.grouping import order_by_balanced_kmeans
 from refbank.search.cpu.indexing.ordering import choose_round_count
 from refbank.search.cpu.query import query
 from refbank.search.cpu.query.workspace import CHUNK_SLOTS, collect_counters
-from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
 from refbank.search.cpu.runtime.tiles import request_tiles
 from refbank.simulation.mixture import Mixture
+from refbank.system.blas import limit_blas_threads
 from refbank.vectors import MAX_MAGNITUDE
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from numba.core.codegen import get_host_cpu_features
 
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
+from refbank.compute.compiler import INSTRUCTION_SET
 
 AVX2_FEATURES = "+avx,+avx2,+fma,+bmi,+bmi2"
 TARGETS = {
@@ -24,7 +24,7 @@ OTHER_PATHS = [
 ]
 RUN_TESTS = """
 import sys, pytest
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
+from refbank.compute.compiler import INSTRUCTION_SET
 assert INSTRUCTION_SET == sys.argv[1], INSTRUCTION_SET
 sys.exit(pytest.main(["-q", "-x", "-p", "no:cacheprovider", *sys.argv[2:]]))
 """

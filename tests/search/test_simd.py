@@ -6,9 +6,9 @@ import pytest
 from numba.extending import intrinsic
 from numpy.testing import assert_array_equal
 
+from refbank.compute import simd
 from refbank.errors import InvalidInputError
 from refbank.search import concatenate_patches
-from refbank.search.cpu.runtime import simd
 from refbank.search.cpu.runtime.leaf_products import compute_query_scale, multiply_leaf
 from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
 from refbank.vectors import convert_to_rows

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 from numpy.testing import assert_array_equal
 
+from refbank.compute.threads import redirect_threads
 from refbank.search import Cancellation, ExactIndex, SearchCancelledError, search_indexes
 from refbank.search.cpu.indexing import clustering
 from refbank.search.cpu.query.workspace import collect_counters
-from refbank.search.cpu.runtime.threads import redirect_threads
 
 ROW_COUNT, PATCH_COUNT, DIMENSION = 24_000, 500, 96
 

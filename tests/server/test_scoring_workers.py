@@ -10,10 +10,10 @@ from dataclasses import dataclass
 import numpy as np
 import pytest
 
+from refbank.compute.threads import get_job_runner
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.search import Cancellation, ExactIndex, prepare_indexes, search_indexes
 from refbank.search.cpu.query import workspace
-from refbank.search.cpu.runtime.threads import get_job_runner
 from refbank.server.scoring import fair_queue, workers
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
 from refbank.testing.waiting import wait_until

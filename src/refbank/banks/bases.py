@@ -9,9 +9,9 @@ import numpy as np
 
 from refbank.banks.disk_space import check_spare_space
 from refbank.banks.shards import LoadedShard, build_base, find_corrupt_rows, load_shard, write_base
+from refbank.compute.threads import map_in_threads
 from refbank.errors import RefbankError
 from refbank.protocol.manifests import ShardLayout
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.storage.blobs import BlobStore
 from refbank.thread_pool import ThreadPool
 from refbank.vectors import VectorIds, Vectors

@@ -25,6 +25,7 @@ from refbank.banks.shards import (
     write_delta,
 )
 from refbank.banks.store import PartTypeStore
+from refbank.compute.threads import map_in_threads
 from refbank.coreset.state import find_positions
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.manifests import Manifest, ShardLayout
@@ -34,7 +35,6 @@ from refbank.search import ExactIndex
 from refbank.search.cpu.indexing.components import COMPONENT_SAMPLE_ROWS
 from refbank.search.cpu.indexing.strata import select_largest_stratum
 from refbank.search.cpu.indexing.training import train_partition
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
 

@@ -7,9 +7,9 @@ from collections.abc import Iterable, Sequence
 from refbank.banks.shard_loading import OpenShard, open_shard
 from refbank.banks.shard_rows import RowReader
 from refbank.banks.shards import LoadedShard, load_shard
+from refbank.compute.threads import map_in_threads
 from refbank.protocol.manifests import ShardLayout
 from refbank.search import ExactIndex
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
 # Of a larger bank, a worker holds only the codes, and reads the rows that a search needs.

@@ -22,11 +22,11 @@ from refbank.banks.shard_rows import (
     compute_checksums,
 )
 from refbank.banks.shards import BASE_KIND, DELTA_KIND, SAMPLE_IDS_NAME, compute_net_changes
+from refbank.compute.structs import allocate_aligned
 from refbank.errors import InvalidInputError
 from refbank.forks import cached_property
 from refbank.protocol.manifests import ShardLayout
 from refbank.search import ExactIndex, Residency
-from refbank.search.cpu.runtime.structs import allocate_aligned
 from refbank.storage.blobs import CorruptBlobError, MissingBlobError
 
 _CHUNK_BYTES = 2**22

@@ -21,9 +21,9 @@ from refbank.banks.contributions import (
 )
 from refbank.banks.segments import encode_segment_header
 from refbank.banks.tasks import Leaf
+from refbank.compute.compiler import compile_cached
+from refbank.compute.threads import run_in_ranges
 from refbank.errors import InvalidInputError, NotFoundError
-from refbank.search.cpu.runtime.compiler import compile_cached
-from refbank.search.cpu.runtime.threads import run_in_ranges
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.vectors import VectorIds, Vectors, compute_vectors_digest
 

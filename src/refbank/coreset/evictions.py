@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from refbank.compute.compiler import compile_cached
 from refbank.coreset.certificate import find_closest_members
 from refbank.coreset.state import Indices
 from refbank.coreset.working_bank import WorkingBank
-from refbank.search.cpu.runtime.compiler import compile_cached
 from refbank.vectors import Distances, VectorIds
 
 

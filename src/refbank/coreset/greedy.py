@@ -19,10 +19,10 @@ from numbers import Integral
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from refbank.compute.compiler import compile_cached
+from refbank.compute.threads import map_in_threads
 from refbank.errors import InvalidInputError
 from refbank.search import ExactIndex, compute_distance, search_indexes
-from refbank.search.cpu.runtime.compiler import compile_cached
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.vectors import Distances, Vectors, convert_to_rows
 
 Indices = NDArray[np.int64]

@@ -12,11 +12,11 @@ from weakref import WeakKeyDictionary
 
 import numpy as np
 
+from refbank.compute.threads import map_in_threads
 from refbank.coreset.sources import VectorSource
 from refbank.coreset.state import find_positions
 from refbank.search import Cancellation, ExactIndex, search_indexes
 from refbank.search.cpu.indexing.clustering import MIN_PLANE_QUERIES
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.vectors import Distances, VectorIds, Vectors
 
 # Of the queries that one thread reads and searches at once. A search sorts them by position, so

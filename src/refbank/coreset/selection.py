@@ -15,11 +15,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_cached
 from refbank.coreset.greedy import extend_greedy
 from refbank.coreset.searches import IndexedRows, RowSet, Search, Searcher
 from refbank.coreset.sources import VectorSource
 from refbank.coreset.state import Assignments, Indices, find_positions
-from refbank.search.cpu.runtime.compiler import compile_cached
 
 MAX_ORDERED_COUNT = 4096  # candidates; the exact order of these takes about 0.1 s on one thread
 _MIN_ACTIVE_SHARE = 1 / 16  # Fewer candidates get an index of their own.

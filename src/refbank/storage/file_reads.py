@@ -12,7 +12,7 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
-from refbank.search.cpu.runtime.compiler import compile_cached
+from refbank.compute.compiler import compile_cached
 
 PROGRESS, ABANDONED = range(2)  # indices of `ReadRequest.state`
 

@@ -18,6 +18,7 @@ import numpy as np
 from llvmlite.binding import get_host_cpu_name
 from numpy.typing import NDArray
 
+from refbank.compute.threads import redirect_threads
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.search.cpu.format.anchors import find_combinations
 from refbank.search.cpu.format.centers import CenterCodes
@@ -35,7 +36,7 @@ from refbank.search.cpu.query.query import Search, measure_homes
 from refbank.search.cpu.runtime.blocks import concatenate_patches
 from refbank.search.cpu.runtime.cancellation import Cancellation
 from refbank.search.cpu.runtime.distances import compute_distances
-from refbank.search.cpu.runtime.threads import limit_blas_threads, redirect_threads
+from refbank.system.blas import limit_blas_threads
 from refbank.vectors import VectorIds, Vectors
 
 DIMENSION = 171  # needs all four stages, and ends inside a vector

@@ -19,8 +19,8 @@ from numba import types
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from refbank.search.cpu.runtime.compiler import compile_entry_point
-from refbank.search.cpu.runtime.simd import INT32, INT64
+from refbank.compute.compiler import compile_entry_point
+from refbank.compute.simd import INT32, INT64
 from refbank.server.network.libc import LIBC, get_address
 from refbank.server.network.streams import NativeRead
 

@@ -16,13 +16,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import cast
 
+from refbank.compute.threads import Slice, redirect_threads
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.interpreter import create_contended_lock, wait_for_item
 from refbank.protocol.call_options import Extension
 from refbank.protocol.scores import ProbeReply
 from refbank.search import Cancellation, SearchCancelledError
 from refbank.search.cpu.query.workspace import WORKSPACE_RESERVE
-from refbank.search.cpu.runtime.threads import Slice, redirect_threads
 from refbank.server.concurrency import log_failure
 from refbank.server.scoring.fair_queue import AccountKey, Batch, FairQueue, Job
 from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJob, search_jobs

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from refbank.search.cpu.runtime.threads import Slice, redirect_threads
+from refbank.compute.threads import Slice, redirect_threads
 from refbank.system.priority import lower_thread_priority, yield_to_live_parts
 from refbank.thread_pool import ThreadPool
 

@@ -8,9 +8,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.threads import map_in_threads
 from refbank.coreset import extend_greedy
 from refbank.search import ExactIndex, search_indexes
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.station.contributions.background_threads import use_background_threads
 from refbank.station.contributions.reference_set import (
     PatchOrigins,

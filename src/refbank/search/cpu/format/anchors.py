@@ -12,6 +12,27 @@ from numba import float32, int8, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import (
+    compile_entry_point,
+    compile_function,
+    compile_inline,
+)
+from refbank.compute.simd import (
+    convert_to_float,
+    load_vector,
+    reduce_sum,
+    select_maximum,
+    store_vector,
+)
+from refbank.compute.structs import (
+    Pointer,
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    create_struct,
+    view_struct,
+)
 from refbank.search.cpu.format.centers import find_minimum_index
 from refbank.search.cpu.format.layout import (
     ANCHOR_CODE_OFFSET,
@@ -22,28 +43,7 @@ from refbank.search.cpu.format.layout import (
     PLANE_AXES,
 )
 from refbank.search.cpu.format.projection import ABSOLUTE_MARGIN, ZERO
-from refbank.search.cpu.runtime.compiler import (
-    compile_entry_point,
-    compile_function,
-    compile_inline,
-)
 from refbank.search.cpu.runtime.products import multiply_tile
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    load_vector,
-    reduce_sum,
-    select_maximum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    Struct,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    create_struct,
-    view_struct,
-)
 
 # The weight of the spread of a point's anchors, beside their combination's distance to the point.
 SPREAD_PENALTY = 0.15

@@ -10,6 +10,28 @@ from numba import float32, int8, int32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_entry_point, compile_function
+from refbank.compute.simd import (
+    compare_at_most,
+    convert_to_float,
+    create_zeros,
+    find_first_bit,
+    load_vector,
+    reduce_minimum,
+    select_minimum,
+    store_vector,
+)
+from refbank.compute.structs import (
+    Pointer,
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    cast_pointer,
+    create_struct,
+    view_struct,
+)
+from refbank.compute.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.forks import cached_property
 from refbank.search.cpu.format.layout import (
     CENTER_CODES,
@@ -29,29 +51,7 @@ from refbank.search.cpu.format.projection import (
     quantize_values,
     subtract_center,
 )
-from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_function
 from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_tile
-from refbank.search.cpu.runtime.simd import (
-    compare_at_most,
-    convert_to_float,
-    create_zeros,
-    find_first_bit,
-    load_vector,
-    reduce_minimum,
-    select_minimum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    Struct,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    cast_pointer,
-    create_struct,
-    view_struct,
-)
-from refbank.search.cpu.runtime.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 # Rows that are compared with one block of centers while it is in the L1 cache.

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.structs import Struct, allocate_aligned, create_struct
 from refbank.search.cpu.format.layout import (
     COARSE_BASES,
     COARSE_CELL,
@@ -21,7 +22,6 @@ from refbank.search.cpu.format.layout import (
     WORD_SCALE,
 )
 from refbank.search.cpu.format.projection import ABSOLUTE_MARGIN, RELATIVE_MARGIN
-from refbank.search.cpu.runtime.structs import Struct, allocate_aligned, create_struct
 from refbank.system.blas import limit_blas_threads
 
 _BLOCK_CELLS = 32

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from refbank.compute.structs import allocate_aligned
 from refbank.errors import InvalidInputError
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import (
@@ -25,7 +26,6 @@ from refbank.search.cpu.format.layout import (
 )
 from refbank.search.cpu.format.partition import Partition, compute_cell_layout
 from refbank.search.cpu.format.segment import LeafPlan, encode_ordered_rows
-from refbank.search.cpu.runtime.structs import allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 
 MODEL_NAMES = ("cells", "centers", "bases", "leaves", "group_leaves")

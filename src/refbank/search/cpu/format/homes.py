@@ -10,6 +10,9 @@ from __future__ import annotations
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_function
+from refbank.compute.simd import create_zeros, load_vector, store_vector
+from refbank.compute.structs import Struct, StructPointer, create_struct
 from refbank.search.cpu.format.centers import (
     CENTER_BATCH_ROWS,
     CenterCodes,
@@ -18,9 +21,6 @@ from refbank.search.cpu.format.centers import (
 )
 from refbank.search.cpu.format.layout import HOMES, LEAF_ROWS, SKETCH_AXES
 from refbank.search.cpu.format.partition import Indices
-from refbank.search.cpu.runtime.compiler import compile_function
-from refbank.search.cpu.runtime.simd import create_zeros, load_vector, store_vector
-from refbank.search.cpu.runtime.structs import Struct, StructPointer, create_struct
 from refbank.vectors import Vectors
 
 NO_HOMES = create_struct(

@@ -14,8 +14,8 @@ from numba import float32, int8, int16, int32, int64, uint8
 from numba.types import CPointer
 from numpy.typing import NDArray
 
-from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, StructType, cast_pointer
+from refbank.compute.compiler import compile_inline
+from refbank.compute.structs import Pointer, StructPointer, StructType, cast_pointer
 
 FORMAT_VERSION = 4
 CODES_FORMAT_VERSION = 1  # of an index that is stored without its rows

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from refbank.search.cpu.runtime.structs import Struct, StructType
+from refbank.compute.structs import Struct, StructType
 
 
 class LazyPointer:

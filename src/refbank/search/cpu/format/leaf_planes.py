@@ -14,6 +14,34 @@ import numpy as np
 from numba import float32, int8, int16, int32, int64, uint8
 from numba.types import CPointer
 
+from refbank.compute.compiler import (
+    compile_entry_point,
+    compile_function,
+    compile_inline,
+)
+from refbank.compute.simd import (
+    convert_to_float,
+    create_zeros,
+    load_vector,
+    reduce_maximum,
+    reduce_minimum,
+    reduce_sum,
+    round_lanes,
+    select_maximum,
+    select_minimum,
+    store_vector,
+)
+from refbank.compute.structs import (
+    Pointer,
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    cast_pointer,
+    create_struct,
+    view_struct,
+)
+from refbank.compute.threads import map_in_threads
 from refbank.search.cpu.format.anchors import compute_anchor_bias
 from refbank.search.cpu.format.layout import (
     ANCHOR_WEIGHT_SUM,
@@ -54,35 +82,7 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.compiler import (
-    compile_entry_point,
-    compile_function,
-    compile_inline,
-)
 from refbank.search.cpu.runtime.products import multiply_tile
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    create_zeros,
-    load_vector,
-    reduce_maximum,
-    reduce_minimum,
-    reduce_sum,
-    round_lanes,
-    select_maximum,
-    select_minimum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    Struct,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    cast_pointer,
-    create_struct,
-    view_struct,
-)
-from refbank.search.cpu.runtime.threads import map_in_threads
 
 TASK_GROUPS = 8  # about 3 ms of work
 _SIGN_BITS = np.uint32(CODE_OFFSET * 0x01010101)

@@ -12,6 +12,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.structs import allocate_aligned
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.partition import CellModel, Partition
 from refbank.search.cpu.format.segment import SEGMENT_ARRAY_NAMES, Segment, encode_segment
@@ -21,7 +22,6 @@ from refbank.search.cpu.format.stored_arrays import (
     export_base,
 )
 from refbank.search.cpu.format.subindex import Subindex
-from refbank.search.cpu.runtime.structs import allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 
 _PREFIX = "first_"

@@ -11,6 +11,26 @@ from numba import float32, int8, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_entry_point, compile_inline
+from refbank.compute.simd import (
+    load_vector,
+    prefetch_bytes,
+    reduce_sum,
+    round_lanes,
+    select_maximum,
+    select_minimum,
+    store_vector,
+)
+from refbank.compute.structs import (
+    Pointer,
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    create_struct,
+    view_struct,
+)
+from refbank.compute.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.forks import cached_property
 from refbank.search.cpu.format.anchors import NO_ANCHORS, encode_anchors
 from refbank.search.cpu.format.centers import CenterCodes
@@ -37,26 +57,6 @@ from refbank.search.cpu.format.projection import (
     project_rows,
 )
 from refbank.search.cpu.format.separators import Separators
-from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_inline
-from refbank.search.cpu.runtime.simd import (
-    load_vector,
-    prefetch_bytes,
-    reduce_sum,
-    round_lanes,
-    select_maximum,
-    select_minimum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    Struct,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    create_struct,
-    view_struct,
-)
-from refbank.search.cpu.runtime.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import MAX_MAGNITUDE, Vectors
 
 Indices = NDArray[np.int64]

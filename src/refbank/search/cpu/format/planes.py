@@ -19,6 +19,28 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import (
+    compile_entry_point,
+    compile_function,
+    compile_inline,
+)
+from refbank.compute.simd import (
+    convert_to_float,
+    load_vector,
+    select_maximum,
+    select_minimum,
+    store_vector,
+)
+from refbank.compute.structs import (
+    Pointer,
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    create_struct,
+    view_struct,
+)
+from refbank.compute.threads import run_in_ranges
 from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import (
     CENTER_BATCH_ROWS,
@@ -47,28 +69,7 @@ from refbank.search.cpu.format.projection import (
 from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.indexing.kmeans import run_kmeans
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import (
-    compile_entry_point,
-    compile_function,
-    compile_inline,
-)
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    load_vector,
-    select_maximum,
-    select_minimum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    Struct,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    create_struct,
-    view_struct,
-)
-from refbank.search.cpu.runtime.threads import limit_blas_threads, run_in_ranges
+from refbank.system.blas import limit_blas_threads
 from refbank.vectors import Vectors
 
 # A center score is below the true value by less than this times the two squared code norms.

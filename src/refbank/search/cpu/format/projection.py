@@ -9,10 +9,8 @@ import numpy as np
 from numba import float32, int16, int32, int64
 from numba.types import CPointer
 
-from refbank.search.cpu.format.layout import PANEL_AXES, WORD_SCALE
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.products import STEP_BYTES, multiply_tile
-from refbank.search.cpu.runtime.simd import (
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
     apply_hadamard,
     clear_signs,
     convert_to_float,
@@ -25,7 +23,7 @@ from refbank.search.cpu.runtime.simd import (
     select_maximum,
     store_vector,
 )
-from refbank.search.cpu.runtime.structs import (
+from refbank.compute.structs import (
     Pointer,
     Struct,
     StructPointer,
@@ -33,6 +31,8 @@ from refbank.search.cpu.runtime.structs import (
     allocate_aligned,
     create_struct,
 )
+from refbank.search.cpu.format.layout import PANEL_AXES, WORD_SCALE
+from refbank.search.cpu.runtime.products import STEP_BYTES, multiply_tile
 
 # Exceeds three times the relative error of a float32 sum of 4,096 squares in 16 lanes.
 RELATIVE_MARGIN = np.float32(2**-14)

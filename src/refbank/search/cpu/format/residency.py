@@ -8,6 +8,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.structs import (
+    allocate_aligned,
+)
 from refbank.search.cpu.format.layout import (
     QUANTIZED_ROW,
     ROW_COPIES_POINTER,
@@ -21,9 +24,6 @@ from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.format.stored_arrays import export_subindex, import_subindex
 from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.structs import (
-    allocate_aligned,
-)
 from refbank.vectors import Vectors
 
 

@@ -10,6 +10,14 @@ from numba import float32, int8, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_entry_point
+from refbank.compute.structs import (
+    Struct,
+    StructType,
+    allocate_aligned,
+    create_struct,
+    view_struct,
+)
 from refbank.search.cpu.format.layout import PARTITION, QUANTIZED_ROW, ROW_CODE_LIMIT, ROW_COPIES
 from refbank.search.cpu.format.partition import Indices, Partition
 from refbank.search.cpu.format.projection import (
@@ -19,14 +27,6 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.format.segment import Segment, create_live_masks
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.compiler import compile_entry_point
-from refbank.search.cpu.runtime.structs import (
-    Struct,
-    StructType,
-    allocate_aligned,
-    create_struct,
-    view_struct,
-)
 from refbank.vectors import Vectors
 
 # With real features of this width, reading the candidates' float32 rows would dominate a search.

@@ -7,6 +7,7 @@ import weakref
 from collections.abc import Sequence
 from functools import partial
 
+from refbank.compute.structs import Struct
 from refbank.search.cpu.format.homes import NO_HOMES
 from refbank.search.cpu.format.layout import SEGMENT, SUBINDEX
 from refbank.search.cpu.format.leaf_planes import derive_leaf_planes
@@ -17,7 +18,6 @@ from refbank.search.cpu.indexing.strata import NormRange
 from refbank.search.cpu.query.samples import RowSample, draw_samples
 from refbank.search.cpu.query.ties import TiedRows
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.structs import Struct
 
 _scopes: dict[tuple[int, ...], tuple[list[Scope], list[weakref.ref[Subindex]]]] = {}
 

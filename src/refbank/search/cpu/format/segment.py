@@ -9,6 +9,12 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.structs import allocate_aligned, create_struct
+from refbank.compute.threads import (
+    MIN_THREAD_ROWS,
+    map_in_threads,
+    run_in_ranges,
+)
 from refbank.forks import cached_property
 from refbank.search.cpu.format.layout import (
     BOX_AXES,
@@ -36,13 +42,7 @@ from refbank.search.cpu.indexing.encoding import (
 from refbank.search.cpu.indexing.ordering import MIN_ROUND_COUNT, order_rows
 from refbank.search.cpu.indexing.strata import NormRange, compute_norms
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.structs import allocate_aligned, create_struct
-from refbank.search.cpu.runtime.threads import (
-    MIN_THREAD_ROWS,
-    limit_blas_threads,
-    map_in_threads,
-    run_in_ranges,
-)
+from refbank.system.blas import limit_blas_threads
 from refbank.vectors import VectorIds, Vectors
 
 # The arrays of `layout.SEGMENT` that every segment has.

@@ -13,6 +13,11 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.structs import (
+    Struct,
+    allocate_aligned,
+    create_struct,
+)
 from refbank.forks import cached_property
 from refbank.search.cpu.format.centers import (
     CenterCodes,
@@ -26,11 +31,6 @@ from refbank.search.cpu.format.layout import (
 from refbank.search.cpu.format.projection import (
     ABSOLUTE_MARGIN,
     ROUND_DOWN,
-)
-from refbank.search.cpu.runtime.structs import (
-    Struct,
-    allocate_aligned,
-    create_struct,
 )
 from refbank.vectors import Vectors
 

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from refbank.compute.structs import Struct, allocate_aligned
 from refbank.forks import cached_property
 from refbank.search.cpu.format.layout import (
     COARSE_BASES,
@@ -22,7 +23,6 @@ from refbank.search.cpu.indexing.ordering import choose_round_count
 from refbank.search.cpu.indexing.strata import NormRange
 from refbank.search.cpu.indexing.training import train_partition
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.structs import Struct, allocate_aligned
 from refbank.vectors import VectorIds, Vectors
 
 # A segment or subindex is this many times smaller than its predecessor, or is merged with it.

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from refbank.compute.threads import map_in_threads
 from refbank.search.cpu.format.centers import CenterCodes
 from refbank.search.cpu.format.layout import PANEL_AXES
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
@@ -23,7 +24,6 @@ from refbank.search.cpu.indexing.statistics import (
     normalize_offsets,
     sample_rows,
 )
-from refbank.search.cpu.runtime.threads import map_in_threads
 from refbank.vectors import Vectors
 
 MIN_SEPARATED_ROWS = 50_000

@@ -8,6 +8,25 @@ import numpy as np
 from numba import float32, int8, int64
 from numba.types import CPointer
 
+from refbank.compute.compiler import compile_entry_point, compile_function
+from refbank.compute.simd import (
+    convert_to_float,
+    create_zeros,
+    load_vector,
+    reduce_sum,
+    round_lanes,
+    select_maximum,
+    select_minimum,
+    store_vector,
+)
+from refbank.compute.structs import (
+    Pointer,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    cast_pointer,
+    view_struct,
+)
 from refbank.search.cpu.format.layout import (
     BOX_AXES,
     CODE_OFFSET,
@@ -42,25 +61,6 @@ from refbank.search.cpu.format.projection import (
     project_rows,
     quantize_values,
     subtract_center,
-)
-from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_function
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    create_zeros,
-    load_vector,
-    reduce_sum,
-    round_lanes,
-    select_maximum,
-    select_minimum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    cast_pointer,
-    view_struct,
 )
 
 # Bounds the float32 error of multiplying a basis of rank 256 by a vector of norm 1.

@@ -13,23 +13,12 @@ from numba import float32, int8, int32, int64, uint8
 from numba.types import CPointer
 from numpy.typing import NDArray
 
-from refbank.search.cpu.format.centers import CenterCodes
-from refbank.search.cpu.format.layout import (
-    CODE_OFFSET,
-    HALF_ROWS,
-    HEAD_AXES,
-    LEAF_ROWS,
-    PLANE_AXES,
-)
-from refbank.search.cpu.format.partition import Indices, sort_labels
-from refbank.search.cpu.format.projection import INFINITY
-from refbank.search.cpu.runtime.compiler import (
+from refbank.compute.compiler import (
     compile_entry_point,
     compile_function,
     compile_inline,
 )
-from refbank.search.cpu.runtime.products import multiply_tile
-from refbank.search.cpu.runtime.simd import (
+from refbank.compute.simd import (
     compare_at_most,
     convert_to_float,
     create_zeros,
@@ -43,7 +32,7 @@ from refbank.search.cpu.runtime.simd import (
     select_minimum,
     store_vector,
 )
-from refbank.search.cpu.runtime.structs import (
+from refbank.compute.structs import (
     StructPointer,
     StructType,
     allocate_aligned,
@@ -51,7 +40,18 @@ from refbank.search.cpu.runtime.structs import (
     create_struct,
     view_struct,
 )
-from refbank.search.cpu.runtime.threads import run_in_ranges
+from refbank.compute.threads import run_in_ranges
+from refbank.search.cpu.format.centers import CenterCodes
+from refbank.search.cpu.format.layout import (
+    CODE_OFFSET,
+    HALF_ROWS,
+    HEAD_AXES,
+    LEAF_ROWS,
+    PLANE_AXES,
+)
+from refbank.search.cpu.format.partition import Indices, sort_labels
+from refbank.search.cpu.format.projection import INFINITY
+from refbank.search.cpu.runtime.products import multiply_tile
 
 Sketches = NDArray[np.int8]
 

@@ -9,6 +9,9 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_entry_point, compile_function
+from refbank.compute.structs import Pointer, StructType, create_struct, view_struct
+from refbank.compute.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.search.cpu.format.layout import BOX_AXES, GROUP_ROWS, LEAF_ROWS, PLANE_AXES
 from refbank.search.cpu.format.partition import (
     MEASUREMENT_COUNT,
@@ -19,9 +22,6 @@ from refbank.search.cpu.format.partition import (
     sort_labels,
 )
 from refbank.search.cpu.indexing.grouping import order_by_balanced_kmeans
-from refbank.search.cpu.runtime.compiler import compile_entry_point, compile_function
-from refbank.search.cpu.runtime.structs import Pointer, StructType, create_struct, view_struct
-from refbank.search.cpu.runtime.threads import MIN_THREAD_ROWS, run_in_ranges
 from refbank.vectors import Vectors
 
 VARIANCE_SAMPLE_ROWS = 128

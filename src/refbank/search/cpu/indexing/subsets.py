@@ -19,7 +19,7 @@ from refbank.search.cpu.indexing.statistics import (
     sample_rows,
 )
 from refbank.search.cpu.runtime.distances import compute_distances
-from refbank.search.cpu.runtime.threads import limit_blas_threads
+from refbank.system.blas import limit_blas_threads
 from refbank.vectors import Distances, Vectors
 
 MIN_SUBSET_ROWS = 1024  # Verifying fewer rows costs a patch little.

@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from refbank.compute.threads import map_in_threads
 from refbank.search.cpu.format.layout import HEAD_AXES, PANEL_AXES, compute_width, count_blocks
 from refbank.search.cpu.format.partition import CellModel, Indices, Partition
 from refbank.search.cpu.indexing.anchor_training import refit_basis, train_anchors
@@ -24,7 +25,7 @@ from refbank.search.cpu.indexing.statistics import (
     normalize_offsets,
     sample_rows,
 )
-from refbank.search.cpu.runtime.threads import limit_blas_threads, map_in_threads
+from refbank.system.blas import limit_blas_threads
 from refbank.vectors import Vectors
 
 MIN_TRAINED_ROWS = 1024  # Fewer rows are scanned in full.

@@ -5,6 +5,22 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    Vector,
+    compare_at_most,
+    count_bits,
+    create_zeros,
+    find_first_bit,
+    load_vector,
+    mask_with_infinity,
+    prefetch_bytes,
+    reduce_minimum,
+    select_by_mask,
+    select_maximum,
+    select_minimum,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     BOX_BLOCK_SIZE,
     BOX_LANES,
@@ -24,22 +40,6 @@ from refbank.search.cpu.query.workspace import (
     VISITOR_THRESHOLD,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.simd import (
-    Vector,
-    compare_at_most,
-    count_bits,
-    create_zeros,
-    find_first_bit,
-    load_vector,
-    mask_with_infinity,
-    prefetch_bytes,
-    reduce_minimum,
-    select_by_mask,
-    select_maximum,
-    select_minimum,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 MIN_BOX_AXES = 8
 SEED_LEAF_COUNT = 3

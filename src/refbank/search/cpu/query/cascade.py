@@ -12,6 +12,18 @@ import numpy as np
 from numba import int64
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import (
+    compile_entry_point,
+    compile_function,
+    compile_in_caller,
+    compile_inline,
+)
+from refbank.compute.simd import (
+    load_vector,
+    prefetch_bytes,
+    store_vector,
+)
+from refbank.compute.structs import StructPointer, view_struct
 from refbank.search.cpu.format.layout import (
     BOX_LANES,
     LEAF_ROWS,
@@ -53,18 +65,6 @@ from refbank.search.cpu.query.workspace import (
     use_slot_table,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation, read_clock, read_thread_clock
-from refbank.search.cpu.runtime.compiler import (
-    compile_entry_point,
-    compile_function,
-    compile_in_caller,
-    compile_inline,
-)
-from refbank.search.cpu.runtime.simd import (
-    load_vector,
-    prefetch_bytes,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import StructPointer, view_struct
 
 # A round selects its cells. It then prepares and scans each split cell, and searches each range of
 # whole cells. The tasks are words of 64 queries, tiles of members, groups, and cells. With

@@ -5,6 +5,18 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.compute.compiler import (
+    compile_function,
+    compile_in_caller,
+    compile_inline,
+)
+from refbank.compute.simd import (
+    compare_at_most,
+    load_vector,
+    prefetch_bytes,
+    store_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer
 from refbank.search.cpu.format.layout import (
     BOX_BLOCK_SIZE,
     CODE_OFFSET,
@@ -43,20 +55,8 @@ from refbank.search.cpu.query.workspace import (
     get_slot_stage,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import (
-    compile_function,
-    compile_in_caller,
-    compile_inline,
-)
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
 from refbank.search.cpu.runtime.leaf_products import compute_query_scale
-from refbank.search.cpu.runtime.simd import (
-    compare_at_most,
-    load_vector,
-    prefetch_bytes,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer
 
 MAX_HOME_DISTANCE = (
     1.5  # In exclusion radii. A farther query has probably guessed the wrong home cell.

@@ -4,6 +4,14 @@ from __future__ import annotations
 
 import numpy as np
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    convert_to_float,
+    load_vector,
+    select_maximum,
+    store_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer
 from refbank.search.cpu.format.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
 from refbank.search.cpu.format.layout import LEAF_ROWS
 from refbank.search.cpu.format.projection import (
@@ -13,15 +21,7 @@ from refbank.search.cpu.format.projection import (
     ROUND_UP,
 )
 from refbank.search.cpu.format.separators import BLOCK_CELLS
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.products import STEP_BYTES, multiply_tile
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    load_vector,
-    select_maximum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer
 
 
 @compile_inline

@@ -23,6 +23,16 @@ from numba import float32, int64
 from numba.types import CPointer
 from numpy.typing import NDArray
 
+from refbank.compute.atomics import acquire_lock, release_lock
+from refbank.compute.compiler import compile_entry_point
+from refbank.compute.structs import (
+    Struct,
+    StructType,
+    cast_pointer,
+    create_struct,
+    view_struct,
+)
+from refbank.compute.threads import map_in_threads, yield_thread
 from refbank.search.cpu.format.partition import Indices
 from refbank.search.cpu.format.row_source import count_read_rows
 from refbank.search.cpu.format.scope import Scope
@@ -30,18 +40,8 @@ from refbank.search.cpu.format.scope_rows import RowBlock
 from refbank.search.cpu.format.subindex import Subindex
 from refbank.search.cpu.query.reach import is_nearer
 from refbank.search.cpu.query.workspace import DEFERRAL, DEFERRED_ROW, QUERY
-from refbank.search.cpu.runtime.atomics import acquire_lock, release_lock
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.compiler import compile_entry_point
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
-from refbank.search.cpu.runtime.structs import (
-    Struct,
-    StructType,
-    cast_pointer,
-    create_struct,
-    view_struct,
-)
-from refbank.search.cpu.runtime.threads import map_in_threads, yield_thread
 from refbank.vectors import Vectors
 
 # Relative to an estimate's worst-case error. A smaller one prunes more, but repeats more queries.

@@ -5,6 +5,16 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.compute.atomics import subtract_atomically
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    convert_to_float,
+    create_zeros,
+    load_vector,
+    prefetch_bytes,
+    reduce_sum,
+)
+from refbank.compute.structs import Pointer, StructPointer
 from refbank.search.cpu.format.projection import (
     ABSOLUTE_MARGIN,
     RELATIVE_MARGIN,
@@ -18,16 +28,6 @@ from refbank.search.cpu.query.reach import (
     is_within_reach,
     record_row,
 )
-from refbank.search.cpu.runtime.atomics import subtract_atomically
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    create_zeros,
-    load_vector,
-    prefetch_bytes,
-    reduce_sum,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer
 
 PREFETCHED_COPIES = 6
 

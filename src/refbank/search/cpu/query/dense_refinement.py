@@ -9,19 +9,19 @@ from __future__ import annotations
 import numpy as np
 from numba import int32, int64
 
-from refbank.search.cpu.format.layout import LEAF_ROWS
-from refbank.search.cpu.query.refinement import encode_offset, score_residual
-from refbank.search.cpu.query.workspace import get_score_limit
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.products import multiply_tile
-from refbank.search.cpu.runtime.simd import (
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
     compare_at_most,
     convert_to_float,
     count_bits,
     find_first_bit,
     load_vector,
 )
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
+from refbank.search.cpu.format.layout import LEAF_ROWS
+from refbank.search.cpu.query.refinement import encode_offset, score_residual
+from refbank.search.cpu.query.workspace import get_score_limit
+from refbank.search.cpu.runtime.products import multiply_tile
 
 # In candidates that are refined one at a time: the product for one slot, and unpacking a leaf.
 DENSE_SLOT_COST, DENSE_LEAF_COST = 8, 400

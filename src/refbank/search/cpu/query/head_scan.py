@@ -9,6 +9,13 @@ from typing import NamedTuple
 
 from numba import int8, int32, int64, uint16
 
+from refbank.compute.compiler import compile_function, compile_in_caller, compile_inline
+from refbank.compute.simd import (
+    count_bits,
+    find_first_bit,
+    prefetch_bytes,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     BLOCK_HALVES,
     BLOCK_PAIRS,
@@ -50,7 +57,6 @@ from refbank.search.cpu.query.workspace import (
     get_plane_slot,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import compile_function, compile_in_caller, compile_inline
 from refbank.search.cpu.runtime.head_products import (
     FIRST_TILE,
     PREFETCH_PAIR_BYTES,
@@ -58,12 +64,6 @@ from refbank.search.cpu.runtime.head_products import (
     prefetch_line,
     select_entries,
 )
-from refbank.search.cpu.runtime.simd import (
-    count_bits,
-    find_first_bit,
-    prefetch_bytes,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.runtime.tiles import HAS_TILES, configure_tiles, release_tiles
 
 BLOCK_LEAVES = BLOCK_HALVES // 2

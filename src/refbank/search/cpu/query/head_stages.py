@@ -11,6 +11,15 @@ from typing import NamedTuple
 import numpy as np
 from numba import int32, uint16
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    Vector,
+    compare_at_most,
+    convert_to_float,
+    load_vector,
+    map_tuple,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     BLOCK_CENTERS,
     BLOCK_HALVES,
@@ -36,7 +45,6 @@ from refbank.search.cpu.query.workspace import (
     SLOT_STAGE,
     get_plane_slot,
 )
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import (
     FIRST_TILE,
     PREFETCH_PAIR_BYTES,
@@ -56,14 +64,6 @@ from refbank.search.cpu.runtime.head_products import (
     store_pass_mask,
     truncate_thresholds,
 )
-from refbank.search.cpu.runtime.simd import (
-    Vector,
-    compare_at_most,
-    convert_to_float,
-    load_vector,
-    map_tuple,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 ENTRY_SCALE = 8  # An entry is the byte offset of a slot's pairs, and an eighth of the others'.
 SECOND_THRESHOLDS = (CHUNK_SLOTS + 11) * HEAD_SLOT_BYTES

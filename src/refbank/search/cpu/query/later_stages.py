@@ -7,6 +7,18 @@ from typing import NamedTuple
 import numpy as np
 from numba import int8, int64
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    Vector,
+    compare_at_most,
+    convert_to_float,
+    count_bits,
+    create_zeros,
+    load_vector,
+    map_tuple,
+    store_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     LEAF_VECTOR_BYTES,
     QUARTER_ROWS,
@@ -25,7 +37,6 @@ from refbank.search.cpu.query.workspace import (
     get_score_limit,
     get_slot_stage,
 )
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import (
     TILE,
     add_integers,
@@ -36,17 +47,6 @@ from refbank.search.cpu.runtime.head_products import (
     select_entries,
 )
 from refbank.search.cpu.runtime.products import multiply_columns
-from refbank.search.cpu.runtime.simd import (
-    Vector,
-    compare_at_most,
-    convert_to_float,
-    count_bits,
-    create_zeros,
-    load_vector,
-    map_tuple,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 _INDICES = tuple(range(TILE))
 

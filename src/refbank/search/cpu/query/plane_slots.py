@@ -5,6 +5,18 @@ from __future__ import annotations
 import numpy as np
 from numba import int8, int32, int64, uint16
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    compare_at_most,
+    convert_to_float,
+    create_zeros,
+    load_vector,
+    mask_with_infinity,
+    prefetch_bytes,
+    reduce_sum,
+    store_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.anchors import TILE_POINTS, choose_anchors, compute_anchor_bias
 from refbank.search.cpu.format.centers import find_minimum_index
 from refbank.search.cpu.format.layout import (
@@ -38,21 +50,9 @@ from refbank.search.cpu.query.workspace import (
     get_plane_slot,
     get_slot_stage,
 )
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import PRODUCT_OFFSET, store_integers
 from refbank.search.cpu.runtime.leaf_products import compute_query_scale
 from refbank.search.cpu.runtime.products import multiply_tile
-from refbank.search.cpu.runtime.simd import (
-    compare_at_most,
-    convert_to_float,
-    create_zeros,
-    load_vector,
-    mask_with_infinity,
-    prefetch_bytes,
-    reduce_sum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 GROUP_HALVES = 2 * BLOCK_HALVES
 MAX_SCALE_DIVISOR = 1024

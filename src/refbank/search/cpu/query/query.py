@@ -10,6 +10,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from refbank.compute.compiler import compile_cached
+from refbank.compute.structs import (
+    Struct,
+    create_struct,
+    run_kernel_on_structs,
+    view_struct,
+)
+from refbank.compute.threads import get_job_runner, map_in_threads, run_on_threads
 from refbank.forks import cached_property
 from refbank.search.cpu.format.homes import encode_homes
 from refbank.search.cpu.format.layout import SKETCH_AXES
@@ -30,14 +38,6 @@ from refbank.search.cpu.query.workspace import (
     release_workspace,
 )
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.compiler import compile_cached
-from refbank.search.cpu.runtime.structs import (
-    Struct,
-    create_struct,
-    run_kernel_on_structs,
-    view_struct,
-)
-from refbank.search.cpu.runtime.threads import get_job_runner, map_in_threads, run_on_threads
 from refbank.search.cpu.runtime.tiles import request_tiles
 from refbank.vectors import Distances, VectorIds, Vectors
 

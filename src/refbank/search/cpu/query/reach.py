@@ -5,6 +5,9 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.compute.atomics import acquire_lock, release_lock
+from refbank.compute.compiler import compile_inline
+from refbank.compute.structs import StructPointer, cast_pointer
 from refbank.search.cpu.format.projection import (
     ABSOLUTE_MARGIN,
     RELATIVE_MARGIN,
@@ -13,9 +16,6 @@ from refbank.search.cpu.format.projection import (
     ZERO,
 )
 from refbank.search.cpu.query.workspace import get_score_limit, get_slot_stage
-from refbank.search.cpu.runtime.atomics import acquire_lock, release_lock
-from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.structs import StructPointer, cast_pointer
 
 # Exceeds every distance between valid rows, and has a finite float32 square.
 MAX_BOUND = 4e18

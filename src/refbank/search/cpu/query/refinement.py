@@ -7,6 +7,9 @@ from typing import Any
 import numpy as np
 from numba import int64
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import find_first_bit, prefetch_bytes
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import NIBBLE_MIDPOINT, ROW_CODE_LIMIT, has_target
 from refbank.search.cpu.format.projection import (
     ROUND_UP,
@@ -17,11 +20,8 @@ from refbank.search.cpu.format.projection import (
 from refbank.search.cpu.query.deferred_rows import defer_candidates
 from refbank.search.cpu.query.reach import WIDE_MARGIN, is_within_reach, record_row
 from refbank.search.cpu.query.workspace import get_score_limit
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.distances import compute_pointer_distance
 from refbank.search.cpu.runtime.products import multiply_nibbles, multiply_signed_bytes
-from refbank.search.cpu.runtime.simd import find_first_bit, prefetch_bytes
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 PREFETCHED_ROWS, PREFETCHED_COPIES = 4, 3
 PREFETCHED_RESIDUALS = 24

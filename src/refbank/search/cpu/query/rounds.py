@@ -5,6 +5,18 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.compute.compiler import (
+    compile_function,
+    compile_in_caller,
+    compile_inline,
+)
+from refbank.compute.simd import (
+    compare_at_most,
+    count_bits,
+    find_first_bit,
+    load_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer
 from refbank.search.cpu.format.centers import CENTER_BATCH_ROWS, find_minimum_index, score_centers
 from refbank.search.cpu.format.homes import guess_homes
 from refbank.search.cpu.format.layout import (
@@ -22,18 +34,6 @@ from refbank.search.cpu.query.subspaces import encode_queries
 from refbank.search.cpu.query.workspace import (
     MEMBER_WORDS,
 )
-from refbank.search.cpu.runtime.compiler import (
-    compile_function,
-    compile_in_caller,
-    compile_inline,
-)
-from refbank.search.cpu.runtime.simd import (
-    compare_at_most,
-    count_bits,
-    find_first_bit,
-    load_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer
 
 # A query searches its home cell, its nearest cell, the balls that contain it, and then the rest.
 HOME_ROUND, NEAREST_ROUND, CONTAINING_ROUND, LAST_ROUND = range(4)

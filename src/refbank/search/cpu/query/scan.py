@@ -5,6 +5,15 @@ from __future__ import annotations
 import numpy as np
 from numba import int64
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    Vector,
+    compare_at_most,
+    count_bits,
+    load_vector,
+    prefetch_units,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     LEAF_ROWS,
     get_leaf_block,
@@ -20,15 +29,6 @@ from refbank.search.cpu.query.workspace import (
     get_slot_stage,
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
-from refbank.search.cpu.runtime.simd import (
-    Vector,
-    compare_at_most,
-    count_bits,
-    load_vector,
-    prefetch_units,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 PREFETCH_DISTANCE_BYTES = 6144
 # With fewer visitors, stages 1, 2 and 3 are rarely read, so they are not prefetched.

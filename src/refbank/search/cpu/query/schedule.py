@@ -11,17 +11,17 @@ from __future__ import annotations
 
 from numba import int64
 
-from refbank.search.cpu.query.workspace import SCHEDULE
-from refbank.search.cpu.runtime.atomics import (
+from refbank.compute.atomics import (
     compare_and_swap,
     load_atomically,
     relax_core,
     store_atomically,
     subtract_atomically,
 )
+from refbank.compute.compiler import compile_inline
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
+from refbank.search.cpu.query.workspace import SCHEDULE
 from refbank.search.cpu.runtime.cancellation import poll_cancellation, sleep_microseconds
-from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 FINISHED = -1  # in place of a step's number of tasks
 # An idle thread polls for about as long as a sleep and its wake-up cost, and then sleeps. Its

@@ -6,6 +6,20 @@ from typing import NamedTuple
 
 import numpy as np
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    PREFETCH_UNIT_BYTES,
+    Vector,
+    compare_at_most,
+    convert_to_float,
+    fold_minimum,
+    load_vector,
+    map_tuple,
+    prefetch_units,
+    select_by_mask,
+    store_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     LEAF_ROWS,
     LEAF_VECTOR_BYTES,
@@ -19,22 +33,8 @@ from refbank.search.cpu.query.workspace import (
     get_score_limit,
     get_slot_stage,
 )
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.leaf_products import multiply_leaf
 from refbank.search.cpu.runtime.products import STEP_BYTES
-from refbank.search.cpu.runtime.simd import (
-    PREFETCH_UNIT_BYTES,
-    Vector,
-    compare_at_most,
-    convert_to_float,
-    fold_minimum,
-    load_vector,
-    map_tuple,
-    prefetch_units,
-    select_by_mask,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 
 
 class Stage(NamedTuple):

@@ -8,6 +8,16 @@ from __future__ import annotations
 
 import numpy as np
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import (
+    convert_to_float,
+    create_zeros,
+    load_vector,
+    map_tuple,
+    reduce_sum,
+    store_vector,
+)
+from refbank.compute.structs import Pointer, StructPointer
 from refbank.search.cpu.format.layout import CODE_OFFSET, PANEL_AXES
 from refbank.search.cpu.format.projection import (
     ROUND_UP,
@@ -18,22 +28,12 @@ from refbank.search.cpu.format.projection import (
     quantize_values,
     subtract_center,
 )
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.products import (
     QUERY_CODE_LIMIT,
     STEP_BYTES,
     multiply_bytes,
     multiply_tile,
 )
-from refbank.search.cpu.runtime.simd import (
-    convert_to_float,
-    create_zeros,
-    load_vector,
-    map_tuple,
-    reduce_sum,
-    store_vector,
-)
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer
 
 MIN_TESTED_MEMBERS = 8  # Fewer do not amortize reading another copy of the basis.
 _TILE_VALUES = TILE_ROWS * PANEL_AXES

@@ -8,6 +8,9 @@ from __future__ import annotations
 
 from numba import int32, int64
 
+from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.simd import Vector, load_vector, map_tuple
+from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     BLOCK_HALVES,
     HALF_ROWS,
@@ -25,7 +28,6 @@ from refbank.search.cpu.query.head_stages import (
     SECOND_THRESHOLDS,
     load_word,
 )
-from refbank.search.cpu.runtime.compiler import compile_function, compile_inline
 from refbank.search.cpu.runtime.head_products import (
     add_pair_products,
     fill_padding,
@@ -34,8 +36,6 @@ from refbank.search.cpu.runtime.head_products import (
     store_integers,
     store_pass_mask,
 )
-from refbank.search.cpu.runtime.simd import Vector, load_vector, map_tuple
-from refbank.search.cpu.runtime.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.runtime.tiles import (
     TILE_BYTES,
     TILE_LINES,

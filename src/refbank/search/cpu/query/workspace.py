@@ -12,6 +12,16 @@ import numpy as np
 from numba import float32, float64, int8, int32, int64, uint8, uint16
 from numba.types import CPointer
 
+from refbank.compute.compiler import compile_inline
+from refbank.compute.structs import (
+    Pointer,
+    Struct,
+    StructPointer,
+    StructType,
+    allocate_aligned,
+    cast_pointer,
+    create_struct,
+)
 from refbank.search.cpu.format.anchors import ANCHOR_CHOICE, allocate_anchor_choice
 from refbank.search.cpu.format.centers import (
     CENTER_BATCH_ROWS,
@@ -31,16 +41,6 @@ from refbank.search.cpu.format.layout import (
     get_stage_axes,
 )
 from refbank.search.cpu.format.projection import PROJECTION, allocate_projection
-from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.structs import (
-    Pointer,
-    Struct,
-    StructPointer,
-    StructType,
-    allocate_aligned,
-    cast_pointer,
-    create_struct,
-)
 from refbank.search.cpu.runtime.tiles import TILE_BYTES, TILE_CONFIGURATION
 
 BATCH_QUERIES = 1024

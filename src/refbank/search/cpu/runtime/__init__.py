@@ -1,1 +1,1 @@
-"""Compilation, SIMD operations and threads, on which all kernels rely."""
+"""The search's primitives: exact distances, integer products and cancellation."""

@@ -9,8 +9,8 @@ import numpy as np
 from numba import int32, int64
 from numba.types import CPointer, float32
 
-from refbank.search.cpu.runtime.compiler import compile_entry_point
-from refbank.search.cpu.runtime.structs import Struct, StructType, cast_pointer, view_struct
+from refbank.compute.compiler import compile_entry_point
+from refbank.compute.structs import Struct, StructType, cast_pointer, view_struct
 from refbank.vectors import MAX_MAGNITUDE, Vectors, convert_to_rows
 
 _MAX_MAGNITUDE_BITS = int(np.float32(MAX_MAGNITUDE).view(np.int32))

@@ -12,11 +12,11 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from refbank.compute.atomics import load_atomically
+from refbank.compute.compiler import compile_inline
+from refbank.compute.simd import INT32, INT64, emit_call
+from refbank.compute.structs import StructPointer
 from refbank.errors import UnavailableError
-from refbank.search.cpu.runtime.atomics import load_atomically
-from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.simd import INT32, INT64, emit_call
-from refbank.search.cpu.runtime.structs import StructPointer
 
 CANCELLED_FLAG, PAUSED_FLAG = range(2)
 PAUSE_POLL_MICROSECONDS = 500

@@ -15,9 +15,9 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from refbank.search.cpu.runtime.compiler import compile_entry_point
-from refbank.search.cpu.runtime.simd import INT64, emit_call, emit_load, emit_shuffle
-from refbank.search.cpu.runtime.structs import StructType, create_struct, view_struct
+from refbank.compute.compiler import compile_entry_point
+from refbank.compute.simd import INT64, emit_call, emit_load, emit_shuffle
+from refbank.compute.structs import StructType, create_struct, view_struct
 from refbank.vectors import Distances, Vectors
 
 LANE_COUNT = 16

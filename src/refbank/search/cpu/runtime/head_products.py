@@ -13,19 +13,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from refbank.search.cpu.runtime.compiler import CPU_FEATURES, INSTRUCTION_SET
-from refbank.search.cpu.runtime.products import (
-    REGISTER,
-    SIGN_BITS,
-    WORDS,
-    emit_byte_products,
-    emit_concatenation,
-    emit_multiply_add,
-    emit_ordered_add,
-    emit_steps,
-    emit_widening_add,
-)
-from refbank.search.cpu.runtime.simd import (
+from refbank.compute.compiler import CPU_FEATURES, INSTRUCTION_SET
+from refbank.compute.simd import (
     INT8,
     INT16,
     INT32,
@@ -37,6 +26,17 @@ from refbank.search.cpu.runtime.simd import (
     emit_call,
     emit_load,
     emit_shuffle,
+)
+from refbank.search.cpu.runtime.products import (
+    REGISTER,
+    SIGN_BITS,
+    WORDS,
+    emit_byte_products,
+    emit_concatenation,
+    emit_multiply_add,
+    emit_ordered_add,
+    emit_steps,
+    emit_widening_add,
 )
 
 LANE_COUNT, WORD_COUNT = 16, 8  # rows, and words of 4 axes

@@ -15,18 +15,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET, compile_inline
-from refbank.search.cpu.runtime.products import (
-    QUERY_CODE_LIMIT,
-    STEP_BYTES,
-    emit_byte_products,
-    emit_ordered_add,
-    emit_prefetch_step,
-    emit_steps,
-    emit_widening_add,
-    multiply_tile,
-)
-from refbank.search.cpu.runtime.simd import (
+from refbank.compute.compiler import INSTRUCTION_SET, compile_inline
+from refbank.compute.simd import (
     INT8,
     INT16,
     INT32,
@@ -41,7 +31,17 @@ from refbank.search.cpu.runtime.simd import (
     reduce_maximum,
     select_maximum,
 )
-from refbank.search.cpu.runtime.structs import Pointer
+from refbank.compute.structs import Pointer
+from refbank.search.cpu.runtime.products import (
+    QUERY_CODE_LIMIT,
+    STEP_BYTES,
+    emit_byte_products,
+    emit_ordered_add,
+    emit_prefetch_step,
+    emit_steps,
+    emit_widening_add,
+    multiply_tile,
+)
 
 _HAS_NARROW_SUMS = INSTRUCTION_SET == "avx2"
 _ROW_COUNT, _BLOCK_BYTES = 64, 2 * STEP_BYTES

@@ -12,8 +12,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
-from refbank.search.cpu.runtime.simd import (
+from refbank.compute.compiler import INSTRUCTION_SET
+from refbank.compute.simd import (
     INT8,
     INT16,
     INT32,

@@ -12,8 +12,8 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
-from refbank.search.cpu.runtime.compiler import CPU_FEATURES, INSTRUCTION_SET
-from refbank.search.cpu.runtime.simd import INT64
+from refbank.compute.compiler import CPU_FEATURES, INSTRUCTION_SET
+from refbank.compute.simd import INT64
 
 HAS_TILES = (
     INSTRUCTION_SET == "avx512_vnni"

@@ -30,6 +30,9 @@ from refbank.system.files import read_checked_file, write_checked_file
 
 logger = logging.getLogger(__name__)
 
+# Kernels inline functions and constants of these packages, so a change there invalidates them all.
+_INLINED_PACKAGES = ("refbank.compute", "refbank.search")
+
 
 @functools.cache
 def _read_module_content(name: str) -> bytes:
@@ -41,12 +44,12 @@ def _read_module_content(name: str) -> bytes:
 
 
 @functools.cache
-def _compute_package_digest() -> str:
-    """Kernels inline functions and constants from the whole search package."""
-    package = sys.modules["refbank.search"]
-    contents = [path.read_bytes() for path in sorted(Path(package.__path__[0]).rglob("*.py"))]
+def _compute_package_digest(name: str) -> str:
+    spec: Any = importlib.util.find_spec(name)
+    directories = spec.submodule_search_locations
+    contents = [path.read_bytes() for path in sorted(Path(directories[0]).rglob("*.py"))]
     if not contents:
-        modules = pkgutil.walk_packages(package.__path__, f"{package.__name__}.")
+        modules = pkgutil.walk_packages(directories, f"{name}.")
         contents = [_read_module_content(name) for name in sorted(m.name for m in modules)]
     return blake3(b"".join(contents)).hexdigest()
 
@@ -83,7 +86,8 @@ class KernelCache:
     def __init__(self, function: Callable[..., Any]) -> None:
         assert function.__closure__ is None
         source = _read_module_content(function.__module__) + function.__qualname__.encode()
-        self.digest = blake3(source + _compute_package_digest().encode()).hexdigest()
+        package_digests = "".join(map(_compute_package_digest, _INLINED_PACKAGES))
+        self.digest = blake3(source + package_digests.encode()).hexdigest()
 
     def _get_file_name(self, signature: object, codegen: Any) -> str:
         """The name is short, because Windows limits a path to 260 characters."""

@@ -16,7 +16,7 @@ from numba.core import cgutils
 from numba.core.imputils import lower_builtin
 from numba.extending import intrinsic, models, register_model, type_callable
 
-from refbank.search.cpu.runtime.compiler import INSTRUCTION_SET
+from refbank.compute.compiler import INSTRUCTION_SET
 
 Vector = Any  # Annotation of a value that exists only in compiled code.
 INT1, INT8, INT16, INT32, INT64 = (ir.IntType(bits) for bits in (1, 8, 16, 32, 64))

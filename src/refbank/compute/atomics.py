@@ -8,9 +8,9 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
-from refbank.search.cpu.runtime.compiler import compile_inline
-from refbank.search.cpu.runtime.simd import emit_call
-from refbank.search.cpu.runtime.structs import Pointer
+from refbank.compute.compiler import compile_inline
+from refbank.compute.simd import emit_call
+from refbank.compute.structs import Pointer
 
 
 @intrinsic

@@ -10,8 +10,8 @@ from numba import config, njit
 from numba.core.codegen import get_host_cpu_features
 from numba.core.compiler_lock import global_compiler_lock
 
+from refbank.compute.kernel_cache import KernelCache
 from refbank.forks import hold_during_forks
-from refbank.search.cpu.runtime.kernel_cache import KernelCache
 
 Kernel = Callable[..., Any]
 

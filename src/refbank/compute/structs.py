@@ -24,8 +24,8 @@ from numba.extending import intrinsic, models, register_model, type_callable
 from numba.np.numpy_support import as_dtype
 from numpy.typing import DTypeLike, NDArray
 
+from refbank.compute.compiler import Kernel
 from refbank.forks import cached_property
-from refbank.search.cpu.runtime.compiler import Kernel
 from refbank.system.priority import yield_low_priority_thread
 
 # Annotations of values that exist only in compiled code.

@@ -7,7 +7,6 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, Protocol, TypeVar
 
-from refbank.system.blas import limit_blas_threads as limit_blas_threads
 from refbank.system.cores import claim_core
 from refbank.thread_pool import ThreadPool
 

@@ -1,0 +1,1 @@
+"""Numba compilation, SIMD operations, structs and threads, on which all kernels rely."""

@@ -56,6 +56,9 @@ heads are in the cluster's history. The first start after the upgrade checks bot
 - A client that only scores keeps its route's endpoint, to save TLS handshakes, so it stayed with an
   isolated old node indefinitely. A route now says whether its node sees a quorum. Without one, each
   refresh asks a random endpoint.
+- A node that reaches no voter and no node of its site cannot know that its cluster was replaced, so its callers
+  decide. A station without a recent quorum stops judging once an endpoint shows a later cluster, signed with the key in
+  its token. A cluster with other keys needs most endpoints, and one with an untrusted certificate looks like an outage.
 - A client names its cluster in each request. Checking only the response would be too late for a write.
   Each store write is likewise conditional on the ID, because an old node's etcd client fails over to
   the new cluster's members.

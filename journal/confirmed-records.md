@@ -9,8 +9,15 @@ and a resize or a new credential had none.
 
 ## What was built
 
-[Confirmed records](../docs/internals/records.md) describes it. Only the chosen options were built, so the
-comparisons are from reasoning, except where a figure is given.
+| Step | A part type's records | The cluster's own: credentials, and changes to part types |
+| --- | --- | --- |
+| Commit | A tail entry, below `records/`. It fails a running commit | A key below `audit/`, in the transaction of the change |
+| Confirmation | The blob and an entry copy on a majority of the group | An entry copy in `audit/` on a majority of the voters |
+| Permanent location | The next version's ledger chunk | That key |
+| Backup | The chunk, or the index; patches in `records/`, which is never pruned | The index |
+| After a loss | A recovery or a returning node adds its copies | Each voter adds its copies at its start |
+
+Only the chosen options were built, so the comparisons are from reasoning, except where a figure is given.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |

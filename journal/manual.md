@@ -21,3 +21,12 @@ drift from the page. With torch, it needs 5 GB and a download, so `make test` ru
   pixels or projecting them changed nothing. The ResNet's features pass. [Two other rules](screening-rule.md#features-with-a-heavy-tail) let faults pass.
 - Torch's default of one thread for each core looked harmless. With 22 threads on an overloaded machine, 20 images had not
   finished after 4 minutes. With 2 threads, the whole tutorial took under 2 minutes.
+
+## Shorter internals
+
+By release 0.6.0 the architecture and the internals had 12,500 words, because each fix had added its exception to a page.
+Compared with the source, most of those sentences repeated a docstring, a constant or a journal entry, and a
+newcomer could not tell the invariants from them. The pages now have 4,000 words: the model, the invariants, the
+formats and the module that has the rest. The facts that stood nowhere else moved into seven modules and three journal entries.
+
+The proofs are unchanged, since every margin in them is needed, and the recovery procedures keep every step.

@@ -86,7 +86,10 @@ Healthy banks of 500,000 rows, release 0.2.0 and the new code in alternation, wi
 
 - Noise at gain 1,000 costs 2.2 unprunable parts on the tiles, whose rows it scans twice: once for
   the coordinates and once for the residual codes. At 200,000 `overlapping` rows, so does gain 10.
-- Near ties still cost a float64 distance each; docs/internals/search.md lists the cases. A patch that is exactly
+- Near ties still cost a float64 distance each, 30 to 60 times a row's share of an unprunable part. They arise
+  from exact copies of a patch's nearest row, unless that is zero; from a patch that is almost equally far from all
+  rows, such as zeros against rows of unit length; from one that is over 1e12 times as far from the rows as they are from
+  each other; and from rows that differ by under 1e-15 although their norms exceed 1e-12. A patch that is exactly
   orthogonal to a cell 19 times as wide as it is thick had 35% of 6,000 rows verified. A float32
   matrix product as a further stage would cap such cases near 5 times an unprunable part.
 - Noise with the norm and spread of the normal rows is ordinary data. 16,384 such rows among 200,000

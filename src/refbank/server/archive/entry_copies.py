@@ -4,6 +4,10 @@ A copy is written after its entry is committed to the tail, and a majority of th
 has it before the acknowledgement. An upload that lost its sequence to another, or that is held for
 review, therefore has no copy. A copy is deleted once the node durably knows a version that lists
 its entry. An *orphan* is a copy whose entry is in neither the history nor the tail.
+
+Each copy is a checksummed JSON file in `entries/`, and protects its blob from deletion. There,
+`initialized` holds the epoch in which this disk last copied a whole tail, `orphan-ids` lists the
+orphans, and `undecided` those of earlier epochs, which a further recovery leaves out of the ledger.
 """
 
 from __future__ import annotations

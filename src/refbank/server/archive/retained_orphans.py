@@ -2,6 +2,9 @@
 
 A part type that is created again after its loss shares the lost one's ID and directory. The orphans
 move to the subdirectory `orphans/`, where they stay until they are restored or discarded.
+
+All copies count as orphans if the deleted part type's ledger was empty, or if it was created after
+this disk last copied a whole tail, because they may then belong to the lost part type.
 """
 
 from __future__ import annotations

@@ -1,6 +1,8 @@
 """Keeps a bulk transfer behind a link's live traffic, by backing off when the link's queue grows.
 
 TCP alone fills the queue until packets are lost, which delays every part that shares the link.
+
+The delay is that of this node's own TCP connection, so a proxy in between hides the link's queue.
 """
 
 from __future__ import annotations

@@ -159,7 +159,8 @@ class Reviews:
                     raise
                 if self._coordinator.peers.list_admitted(group) != group:
                     raise
-                # EIO may be transient, and `_forget_upload` deletes the files.
+                # EIO may be transient, and `_forget_upload` deletes the files. If it lasts on every
+                # node, an operator deletes the copies, and the station sends the upload again.
                 if not await archive.confirm_missing_blobs(
                     group, [state.blob], include_unreadable=False
                 ):

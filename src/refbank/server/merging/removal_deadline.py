@@ -1,4 +1,9 @@
-"""Decides when a merge of retractions and withdrawals yields to other ledger entries. No I/O."""
+"""Decides when a merge of retractions and withdrawals yields to other ledger entries. No I/O.
+
+Unless its removals are small, a version merges its uploads first. It then attempts all removals,
+and after that attempt's deadline those within the budget. If that is cancelled too, the uploads are
+published alone, and the next version has a smaller budget.
+"""
 
 from __future__ import annotations
 

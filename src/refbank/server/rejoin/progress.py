@@ -3,6 +3,9 @@
 A running node increments its counter, fsyncs it and sends it to its peers. A counter alone is not
 enough: a restored disk could count past the value that an unreachable peer holds. Each process
 start therefore adds a random boot ID, which makes the two histories differ for good.
+
+A disk that has lost only the writes since its last increment looks current. That matters only if
+every node that saw those writes is down. A node whose disk is full records no progress.
 """
 
 from __future__ import annotations

@@ -95,7 +95,8 @@ SCHEDULING_HEADERS = [
         "name": TIMEOUT_HEADER,
         "in": "header",
         "required": False,
-        "description": "The search is stopped this long after the body has arrived.",
+        "description": "This long after the body has arrived, the node stops the search and "
+        "answers 503. Closing the connection stops the search too.",
         "schema": {"type": "number", "minimum": 0},
     },
 ]
@@ -470,7 +471,10 @@ OPERATIONS = {
         channels.RevertResult,
         channels.RevertRequest,
     ),
-    "get_router": Operation("Read a version's router.", Content("The encoded router.")),
+    "get_router": Operation(
+        "Read a version's router. An old version gets 503; post to scores instead.",
+        Content("The encoded router."),
+    ),
     "list_contributions": Operation(
         f"List up to {PAGE_SIZE} of a version's contributions, in ledger order.",
         list[ledger.ContributionRecord],
@@ -522,7 +526,8 @@ OPERATIONS = {
     ),
     "send_replica_blob": Operation(
         "Read a manifest, router or shard segment of a recent version. With the header "
-        "Range: bytes=FIRST- or bytes=FIRST-LAST, the status is 206.",
+        "Range: bytes=FIRST- or bytes=FIRST-LAST, the status is 206. Repeat it after 429, while "
+        "the node is still fetching the blob.",
         Content("The blob. The caller must check its BLAKE3 digest."),
     ),
     "list_part_types": Operation(
@@ -671,7 +676,13 @@ PARAMETER_DESCRIPTIONS = {
     "reason": "For the audit log.",
     "min_version": "The client's floor: the highest version that it has seen.",
     "excluded_count": "The patch count, if the body ends with one int64 vector ID for each patch: "
-    "a row that the patch ignores.",
+    "a row that the patch ignores. The IDs are little-endian. With twice the patch count, each "
+    "patch has two consecutive ones.",
+    "with_upper_bounds": "A patch within threshold gets any row within it, and that row's "
+    "distance.",
+    "without_removed_rows": "Like with_upper_bounds, and ignore the removed rows that the node "
+    "knows.",
+    "revision": "The current revision, so that a delayed request cannot undo a later one.",
     "top_count": "Compute only this many of the largest distances.",
     "threshold": "Compute only the distances above it. The others are proved not to exceed it.",
     "extractor_id": "Required if the part type has one, and must equal it.",
@@ -684,7 +695,7 @@ PARAMETER_DESCRIPTIONS = {
     "skip_review": "Acknowledge without screening. Administrators only.",
     "receipt_signature": "The signature of an earlier receipt for these vectors, which a restore "
     "or a recovery has lost. If it is valid, the upload is not screened again.",
-    "since": "Only the contributions that were acknowledged at this time or later.",
+    "since": "Only what was acknowledged or recorded at this time or later.",
     "origins_bytes": "The size of an Origins object in JSON that follows the array in the body. "
     "With it, each row traces to its approval batch, and a batch can be withdrawn.",
     "after_vector_id": "The first_vector_id of the previous page's last record.",
@@ -838,7 +849,10 @@ def create_document() -> dict[str, Any]:
             "title": "refbank",
             "version": "1",
             "description": "Any node answers any request. x-roles lists the roles that may call "
-            "an operation. Times are Unix seconds, and digests are BLAKE3 in hexadecimal.",
+            "an operation. Times are Unix seconds, and digests are BLAKE3 in hexadecimal. A .npy "
+            "body has format 1.0 or 2.0, in any byte order and memory order. An excessive "
+            "Content-Length is refused before the body is read, and before Expect: 100-continue "
+            "is answered. The replica/ paths need a credential with may_replicate.",
         },
         "servers": [
             {

@@ -74,7 +74,7 @@ class ReviewError(RefbankError):
 
 
 class HeldForReviewError(ReviewError):
-    """The upload awaits an administrator's approval or rejection. Keep its vectors."""
+    """The upload awaits a reviewer's approval or rejection. Keep its vectors."""
 
     code = "held"
 
@@ -89,7 +89,7 @@ class ReviewQuotaError(HeldForReviewError):
 
 
 class ContributionRejectedError(ReviewError):
-    """An administrator has rejected the upload for good."""
+    """A reviewer has rejected the upload for good."""
 
     code = "rejected"
 

@@ -26,7 +26,11 @@ def list_audit_entries(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """List promotions, reviews, removals and administrators' changes, oldest first."""
+    """List promotions, reviews, removals and administrators' changes, oldest first.
+
+    Automatic promotions are not listed. An approval is recorded before it is applied, so one that
+    then failed is listed too.
+    """
     selection = parse_selection(None, since, until)
     with open_client(config) as client:
         entries = client.list_audit_entries(

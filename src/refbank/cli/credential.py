@@ -176,7 +176,11 @@ def revoke_credential(
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Revoke a credential for good."""
+    """Revoke a credential for good.
+
+    After a restore or a recovery, an unlisted ID is accepted too: the fourth ~-separated field of
+    the token.
+    """
     with open_client(config) as client:
         credential = client.revoke_credential(credential_id, reason=reason)
     print_backup_state([credential.is_backed_up])

@@ -69,7 +69,7 @@ def _stop_event_loop(loop: asyncio.AbstractEventLoop, process_id: int) -> None:
 
 
 class Client:
-    """A thread-safe client. See AsyncClient for the methods."""
+    """A thread-safe client with the methods of AsyncClient. See docs/client.md."""
 
     def __init__(
         self,

@@ -117,7 +117,7 @@ class EvaluationReport(msgspec.Struct, frozen=True, kw_only=True):
     part_type: str
     version: int
     digest: str
-    auroc: float | None
+    auroc: float | None  # the share of pairs whose defective part scores higher; a tie is half
     threshold: float
     target_false_reject_rate: float | None  # None if the caller has given the threshold
     good_count: int

@@ -85,7 +85,7 @@ class CountRow(msgspec.Struct, frozen=True, kw_only=True):
     pass_count: int
     fail_count: int
     not_inspected_count: int
-    score_counts: tuple[int, ...]  # of the judged parts that have a score
+    score_counts: tuple[int, ...]  # a histogram of score / threshold; see SCORE_RATIO_EDGES
 
     @property
     def reject_rate(self) -> float | None:

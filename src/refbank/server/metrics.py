@@ -18,7 +18,12 @@ from refbank.server.score_refusals import ScoreRefusals
 
 # 0.1 s, the latency target, is a bucket boundary.
 _BUCKET_SECONDS = (0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, 2.5, 10, 60)
-_REQUESTS = Counter("refbank_requests", "Answered API requests.", ["path", "status"])
+_REQUESTS = Counter(
+    "refbank_requests",
+    "Answered API requests. An upload's status can also be held, over_quota or rejected. A probe "
+    "that finds the scoring queue full counts as a 429.",
+    ["path", "status"],
+)
 _REQUEST_SECONDS = Histogram(
     "refbank_request_seconds", "Time to answer a request.", ["path"], buckets=_BUCKET_SECONDS
 )
@@ -64,15 +69,27 @@ _PART_TYPE_FIELDS = {
     "refbank_bank_rows": ("Rows of the head version.", "row_count"),
     "refbank_bank_coverage_radius": ("Coverage radius of the head version.", "coverage_radius"),
     "refbank_bank_published_timestamp_seconds": ("Commit time of the head.", "published_at"),
-    "refbank_pending_contributions": ("Acknowledged but not yet published.", "pending_count"),
-    "refbank_held_contributions": ("Uploads that await a review.", "held_count"),
-    "refbank_deferred_retractions": ("Left to later versions.", "deferred_retraction_count"),
+    "refbank_pending_contributions": (
+        "Acknowledged but not yet published; absent without a quorum.",
+        "pending_count",
+    ),
+    "refbank_held_contributions": (
+        "Uploads that await a review; absent without a quorum.",
+        "held_count",
+    ),
+    "refbank_deferred_retractions": (
+        "Retractions that the head has left to later versions.",
+        "deferred_retraction_count",
+    ),
     "refbank_live_replicas": ("Replicas of the least replicated shard.", "live_replica_count"),
     "refbank_parts_per_second": (
-        "Live parts that nodes have scored recently, whatever their patch count.",
+        "Live parts that nodes have scored in the last 10 s, whatever their patch count.",
         "parts_per_second",
     ),
-    "refbank_scoring_p99_seconds": ("Recent p99 at the slowest replica.", "latency_p99_seconds"),
+    "refbank_scoring_p99_seconds": (
+        "Of the last 10 s, at the slowest replica; absent when idle.",
+        "latency_p99_seconds",
+    ),
 }
 
 
@@ -81,7 +98,7 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
     for name, description, field in (
         ("refbank_node_live", "1 if the node answers heartbeats.", "live"),
         ("refbank_node_admitted", "1 if the node is live and has caught up.", "admitted"),
-        ("refbank_node_resident_bytes", "Of the node and its children.", "resident_bytes"),
+        ("refbank_node_resident_bytes", "Memory of the node and its children.", "resident_bytes"),
     ):
         samples = [([node.member.node_id], getattr(node, field)) for node in status.nodes]
         yield _create_gauge(name, description, ["node"], samples)
@@ -124,9 +141,12 @@ def _collect_cluster(status: ClusterStatus) -> Iterator[Metric]:
 _STATION_FIELDS = {
     "refbank_station_loaded_version": ("The version of the station's replica.", "loaded_version"),
     "refbank_station_threshold": ("The station's pass threshold.", "threshold"),
-    "refbank_station_reject_ratio": ("Failed share of its recent judged parts.", "reject_rate"),
+    "refbank_station_reject_ratio": (
+        "Failed share of the judged ones among its last 1,000 parts.",
+        "reject_rate",
+    ),
     "refbank_station_uninspected_ratio": (
-        "Share of its recent parts that were not inspected.",
+        "Share of its last 1,000 parts that were not inspected.",
         "uninspected_share",
     ),
 }
@@ -193,7 +213,7 @@ class NodeMetrics(Collector):
         )
         yield _create_gauge(
             "refbank_station_bank_share_ratio",
-            "Share of the bank's rows that come from the station.",
+            "Share of the bank's rows that come from the station; it can lag by minutes.",
             ["part_type", "station"],
             [
                 ([name, station_id], share)

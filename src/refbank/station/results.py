@@ -40,13 +40,14 @@ class Verdict:
     # Below `version` while a recalibration runs; `threshold` is then a lower bound on its result.
     calibration_version: int | None = None
     distances: NDArray[np.floating[Any]] | None = None  # float32, one for each patch
-    vector_ids: VectorIds | None = None
+    vector_ids: VectorIds | None = None  # each patch's nearest row
     # With `exact_above_share`: the distances that only bound the exact ones. `score` is exact.
     is_upper_bound: Flags | None = None
-    # `threshold` is capped, so normal parts may fail too often until `calibrate_threshold`.
+    # `threshold` is capped, so normal parts may fail too often until `calibrate_threshold`. Also
+    # true if both copies of the calibration parts are corrupt; a restart then loses them.
     needs_recalibration: bool = False
     scoring: ScoringPath | None = None  # where the search ran
-    # Since a quorum last had `version` as its head; None if the station has no record of that.
+    # Since a quorum last had `version` in the channel; None if the station has no record of that.
     seconds_since_confirmation: float | None = None
     defect_box: PixelBox | None = None  # the worst patch of an image that fails
     heat_map: bytes | None = field(default=None, repr=False)  # a PNG, with `include_heat_map`
@@ -54,7 +55,7 @@ class Verdict:
 
 @dataclass(frozen=True, kw_only=True)
 class HeldUpload:
-    """A summary that screening found suspicious, and that awaits an administrator's review."""
+    """A summary that screening found suspicious, and that awaits a review."""
 
     contribution_id: str
     batch_ids: list[int]
@@ -86,7 +87,7 @@ class StationState:
     discarded_patch_count: int  # evicted by a release up to 0.4.0 while they were waiting
     unsent_contribution_count: int
     used_disk_bytes: int
-    quarantined_batch_ids: list[int]
+    quarantined_batch_ids: list[int]  # behind a retracted or rejected upload, so never sent again
     withdrawn_batch_ids: list[int]
     # Other batches with patches that will never be sent or resent: quarantined, corrupt or lost.
     incomplete_batch_ids: list[int]

@@ -95,7 +95,13 @@ def _track_call(
 
 
 class Station:
-    """Thread-safe. `inspect_part` shares no lock with a sync or a calibration."""
+    """Contributes approved parts to a shared bank, and judges live parts. See docs/station.md.
+
+    Thread-safe. `inspect_part` shares no lock with a sync or a calibration. In a signal handler,
+    call only `close`, which takes effect when the interrupted call ends.
+    A forked child must create its own Station. A fork waits for a kernel's compilation, and up to
+    10 s for running database calls; if one takes longer, the child cannot create a Station.
+    """
 
     def __init__(
         self,
@@ -122,27 +128,40 @@ class Station:
     ) -> None:
         """Open or create the state, also while the cluster is unreachable.
 
-        Verdicts follow `channel`: "stable" has the promoted versions, and "latest" every version.
-        A station that is above its channel keeps its version until the channel passes it.
+        The credential of `client` must be that of `station_id`, or an administrator's.
+        `extractor_id` is required if the part type has one, unless the station takes images. A
+        state directory that holds features refuses another ID.
+        Verdicts follow `channel`: "stable" has the promoted versions, and "latest" every version. A
+        station that is above its channel keeps its version until the channel passes it.
         `scoring` is "local" for a replica of the bank in this process, "cluster" for the nodes, or
         "auto" for the replica whenever this credential and PC can hold it and it is loaded.
-        `thread_count` threads search the replica, and as many select a summary; by default one
-        for each core, and at most 4.
-        `upload_vectors_per_hour` is by default 16,384 for each 800 patches of an approved part.
-        `disk_budget_bytes` is by default 16 GiB, and grows with a part's size up to half of the
-        disk's free space.
+        `thread_count` threads search the replica, and as many select a summary; by default one for
+        each core, and at most 4.
+        `upload_vectors_per_hour` is by default 16,384 for each 800 patches of a part, and at least
+        16,384. It refills continuously, up to one hour's worth; other patches wait for a later
+        sync.
+        `disk_budget_bytes` bounds the approved patches and the outbox. By default it is 16 GiB for
+        each 819 kB of a part, within half of the free disk space, and at least 16 GiB. Beyond it,
+        the oldest patches that a sync has sent or found covered are evicted. Both defaults follow
+        the median size of the last 15 approved parts.
         `audit_budget_bytes` bounds the stored verdicts, of which the oldest are evicted.
         The replica keeps its rows in memory if they fit the available memory and
-        `replica_memory_bytes`, and otherwise reads them from the disk. Its codes always stay.
-        `retention_seconds` is how long a listed contribution can be resent to a restored cluster.
+        `replica_memory_bytes`, and otherwise reads them from the disk. Its codes always stay, so 1
+        means only the codes. If most parts then take over 50 ms, it adds an int8 copy of the rows,
+        if that fits.
+        `retention_seconds` is how long a listed contribution can be resent to a restored cluster,
+        within a quarter of the disk budget.
         A part with fewer than `min_patch_count` patches never passes; the default is the patch
-        count of the smallest accepted calibration part.
+        count of the smallest accepted calibration part. Neither does one with over 1.5 times the
+        patches of the largest.
         A recalibration in the background raises the threshold by at most `max_threshold_increase`,
         as a share of its lowest value since `calibrate_threshold`.
         No part passes on a version whose last confirmation as current is unknown or older than
-        `max_seconds_since_confirmation`. By default, an outage never stops a running line.
+        `max_seconds_since_confirmation`, which should be 60 or more. It is unknown after a reboot,
+        and outside Linux after any restart. By default, an outage never stops a running line.
         The station judges no part until a node has named the current version, since its disk could
-        be an old one. With `trust_stored_version`, it judges on its replica if no node answers.
+        be an old one. With `trust_stored_version`, it judges on its replica if no node answers,
+        unless a verdict has named a newer version.
         `adopt_cluster_id` moves the state to that cluster although it was not restored from the
         state's own. The version floor and the calibration are then deleted.
         `clock` returns Unix seconds; a simulation passes its own.
@@ -246,6 +265,8 @@ class Station:
         bank trace to `part_id`, `operator` and `image_url`, an http or https link to its image.
         With `deduplicate`, a repeated call returns the first one's batch ID, unless that batch has
         been evicted, withdrawn or quarantined.
+        Batch IDs increase, and are below 2**53. Raises OverloadedError if patches that await a sync
+        fill `disk_budget_bytes`.
         """
         components = self._components
         self._check_writable()
@@ -290,6 +311,8 @@ class Station:
         Unsent near copies are quarantined, and sent ones are listed in
         `get_state().suspect_batch_ids`. After UnavailableError, the next sync completes the call.
         After NotRecordedError, repeat it.
+        A batch with over 100,000 uploaded rows is refused; retract its contributions instead. The
+        batch ID of a replaced PC raises NotFoundError; use `Client.withdraw_approval`.
         """
         components = self._components
         self._check_writable()
@@ -364,14 +387,25 @@ class Station:
     ) -> Calibration:
         """Set the threshold from normal parts that were never approved into the bank.
 
-        Each item of `normal_parts` holds the patches of one part. At least
-        1 / `false_reject_rate` - 1 parts are needed. The station keeps them, and recalibrates in
-        the background on each new version. `timeout_seconds` applies to each request.
-        Parts that score far above the others, or are unlike them, are set aside and listed in
-        `outlier_indices`. Pass `exclude_outliers=False` once a person has found them normal.
-        A bank that still lacks patches of many of the parts raises InvalidInputError, since the
-        threshold would pass defects. Approve more parts, or pass `allow_young_bank=True`.
+        Each item of `normal_parts` is one part. At least 1 / `false_reject_rate` - 1 parts are
+        needed. The station keeps them, and recalibrates in the background on each new version.
+        `timeout_seconds` applies to each request.
         With `operator`, the next sync adds the calibration to the cluster's audit log.
+
+        With n parts and no outlier, the threshold is the floor(`false_reject_rate` * (n + 1))-th
+        largest of their scores, so on average at most that share of similar parts fails. One time
+        in twenty, a target of 1% gives over 3% with 99 parts, and over 1.6% with 999.
+
+        Parts that score far above the others, are unlike them or have a very different patch count
+        are set aside and listed in `outlier_indices`. On a mature bank that adds about one point to
+        the rate; `expected_reject_rate` has the estimate. Pass `exclude_outliers=False` only once a
+        person has found them normal: every defect that scores below the highest part then passes.
+
+        A young bank raises InvalidInputError, since the threshold would pass defects. It lacks
+        patches of about a fifth of the parts, or covers them far worse than they cover each other.
+        Blank parts that would set the threshold, and copies of one or two images, raise it too.
+        With `allow_young_bank=True` the call succeeds, and `has_young_bank` is true until the bank
+        has grown; the threshold recovers with it.
         """
         attribution = create_message(StationAttribution, operator=operator)
         options = create_message(
@@ -423,6 +457,8 @@ class Station:
         """Continue the calibration of a replaced PC on the current version, and add its defects.
 
         It must be of this part type and extractor, and unless `allow_other_station`, of this ID.
+        It replays each later removal to find the threshold cap, so an old export of a large bank is
+        slow.
         """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         if allow_other_station not in (False, True):  # The text "false" would be true.
@@ -453,7 +489,11 @@ class Station:
 
     @_defer_close
     def share_calibration(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
-        """Store the current calibration in the cluster, for `copy_calibration` at new stations."""
+        """Store the current calibration in the cluster, for `copy_calibration` at new stations.
+
+        A part type shares up to 16 calibrations of 256 MiB; `Client.unshare_calibration` deletes
+        one.
+        """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         self._check_open()
         properties = components.database.read_properties()
@@ -470,6 +510,7 @@ class Station:
         """Take a first calibration from `station_id`, which has called `share_calibration`.
 
         It is valid only for the same view, lens and lighting. The known defects are not copied.
+        The credential must have the right to replicate.
         """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         self._check_open()
@@ -500,13 +541,15 @@ class Station:
     ) -> Verdict:
         """Judge one part. It never raises: any failure gives "not_inspected" and the reason.
 
-        With `top_count`, only that many of the largest distances are computed and the others
-        are NaN. The score and the outcome are the same. With `above_threshold_only`, only the
-        distances above the threshold are computed, so a part that passes has the score None.
+        With `top_count`, only that many of the largest distances are computed and the others are
+        NaN. The score and the outcome are the same. With `above_threshold_only`, only the distances
+        above the threshold are computed, so a part that passes has the score None.
         With `exact_above_share`, such as 0.7, the score and the distances above that share of the
-        threshold are exact, and `is_upper_bound` flags the others.
+        threshold are exact. `is_upper_bound` flags the others: they are at most that share, vary
+        between calls, and their `vector_ids` need not be the nearest rows.
         For an image, `include_heat_map` lays the distances over it.
-        The verdict is stored in the audit trail, under `part_id`.
+        The verdict is stored under `part_id`. While the disk fails or hangs, verdicts wait in
+        memory, no part waits over 50 ms for that, and `get_state().audit_error` gives the cause.
         """
         components = self._components
         valid_part_id = None
@@ -550,6 +593,7 @@ class Station:
 
         The next sync registers it with the cluster, so that no version on which it would pass
         becomes `stable`.
+        If its file is later missing or corrupt, no part passes until it is added again or removed.
         """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         self._check_open()
@@ -579,7 +623,10 @@ class Station:
     def remove_known_defect(
         self, defect_id: str, *, operator: str | None = None, reason: str | None = None
     ) -> None:
-        """The next sync ends its registration, and adds the removal to the cluster's audit log."""
+        """Forget a known defect.
+
+        The next sync ends its registration, and adds the removal to the cluster's audit log.
+        """
         self._check_open()
         attribution = create_message(StationAttribution, operator=operator, reason=reason)
         decisions, description = self._components.registrar.decisions, f"defect_id={defect_id}"
@@ -615,5 +662,6 @@ class Station:
 
     @_defer_close
     def get_state(self) -> StationState:
+        """Return what the station holds, and why it waits or refuses parts. Needs no cluster."""
         self._check_open()
         return self._components.database.run_interruptible(self._components.state_reader.read_state)

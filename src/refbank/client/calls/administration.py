@@ -27,6 +27,7 @@ _REVISION_PATH = "/v1/members-revision"
 
 class AdministrationCalls(BackupCalls):
     async def get_status(self, *, timeout_seconds: float = TIMEOUT) -> ClusterStatus:
+        """Return one node's view of the problems, nodes and part types. Needs no quorum."""
         return await self._request("GET", "/v1/status", ClusterStatus, timeout_seconds)
 
     async def create_credential(
@@ -78,11 +79,17 @@ class AdministrationCalls(BackupCalls):
         return code
 
     async def list_credentials(self, *, timeout_seconds: float = TIMEOUT) -> list[Credential]:
+        """Return the issued credentials, without their tokens."""
         return await self._request("GET", "/v1/credentials", list[Credential], timeout_seconds)
 
     async def revoke_credential(
         self, credential_id: str, *, reason: str | None = None, timeout_seconds: float = TIMEOUT
     ) -> RevocationReply:
+        """Revoke a credential for good, and close its connections.
+
+        After a restore or a recovery, `credential_id` may be unlisted. It is the fourth
+        `~`-separated field of the token.
+        """
         path = f"/v1/credentials/{validate_name(credential_id, 'credential_id')}"
         return await self._request(
             "DELETE", path, RevocationReply, timeout_seconds, query=encode_reason(reason)
@@ -91,6 +98,7 @@ class AdministrationCalls(BackupCalls):
     async def add_member(
         self, member: Member, *, reason: str | None = None, timeout_seconds: float = TIMEOUT
     ) -> None:
+        """Record a new node. `refbank cluster add-node` also writes its bundle."""
         path = f"/v1/members/{validate_name(member.node_id, 'node_id')}"
         await self._request_at_revision(
             _REVISION_PATH,
@@ -110,7 +118,10 @@ class AdministrationCalls(BackupCalls):
         reason: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> None:
-        """`is_replaced` permits a loss of redundancy, because another node is added next."""
+        """Remove a node, once the others hold its data.
+
+        `is_replaced` permits a loss of redundancy, because another node is added next.
+        """
         path = f"/v1/members/{validate_name(node_id, 'node_id')}"
         query = {"is_replaced": int(is_replaced), **encode_reason(reason)}
         await self._request_at_revision(

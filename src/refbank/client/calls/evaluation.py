@@ -89,6 +89,7 @@ class EvaluationCalls(LedgerCalls):
     async def list_evaluation_parts(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
     ) -> list[EvaluationPart]:
+        """Return the parts of the evaluation set, from a quorum."""
         path = format_path(part_type, "evaluation-parts")
         return await self._request_ledger(
             part_type, "GET", path, list[EvaluationPart], timeout_seconds
@@ -102,6 +103,7 @@ class EvaluationCalls(LedgerCalls):
         reason: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> None:
+        """Remove a part from the evaluation set. The gate then no longer protects it."""
         path, request_id = format_path(part_type, "evaluation-parts"), _create_request_id()
         query = create_message(
             PartRemovalQuery, part_id=part_id, reason=reason, request_id=request_id
@@ -124,6 +126,8 @@ class EvaluationCalls(LedgerCalls):
 
         The threshold is `threshold`, or else follows from the good parts and `false_reject_rate`.
         With `baseline_version`, the report also lists the parts whose verdicts differ from those.
+        Of n good parts, the threshold is the k-th highest score, where k is `false_reject_rate` *
+        (n + 1), rounded down and at least 1. A part is rejected if its score exceeds it.
         """
         query = create_message(
             EvaluationQuery,
@@ -193,7 +197,11 @@ class EvaluationCalls(LedgerCalls):
         part_type_id: str | None = None,
         timeout_seconds: float = TIMEOUT,
     ) -> None:
-        """`patches` are those beyond the station's threshold, the farthest first."""
+        """Register up to 64 `patches`: those beyond the station's threshold, the farthest first.
+
+        A station has up to 200 defects. Each node accepts 1,024 of its registrations and audit
+        entries an hour.
+        """
         await self._request_ledger(
             part_type,
             "PUT",

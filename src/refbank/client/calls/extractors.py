@@ -20,6 +20,8 @@ class ExtractorCalls(VersionCalls):
         """Store the model whose digest is the part type's `extractor_id`. It may be repeated.
 
         The timeout restarts while the upload advances.
+        Create the part type with the `dimension` and `extractor_id` of
+        `refbank.images.extractor.Extractor.from_file(model_path)`.
         """
         await self._connection.request_bytes(
             "PUT",

@@ -117,7 +117,7 @@ class LedgerCalls(ChannelCalls):
         each row traces to its batch, part and patch; they are omitted above 16 MiB as JSON.
 
         Raises HeldForReviewError if screening finds the vectors suspicious or the station has a
-        held upload, and ContributionRejectedError if an administrator has rejected them. Screening
+        held upload, and ContributionRejectedError if a reviewer has rejected them. Screening
         is skipped if an administrator passes `skip_review`, or if `receipt_signature` is the
         signature of an earlier receipt for the same vectors. With `was_held`, an upload whose
         review the cluster has lost is held again.
@@ -125,6 +125,8 @@ class LedgerCalls(ChannelCalls):
         With `part_type_id`, a later part type of the same name raises NotFoundError.
         A slow upload times out only once it stops advancing, unless `restart_timeout_on_progress`
         is False. This client's next call with the same arguments resumes it.
+        A resend can raise `residual_radius`. Its default, UNKNOWN_RESIDUAL_RADIUS, leaves the
+        manifest's `raw_patch_factor` unknown.
         """
         query = create_message(
             ContributionQuery,
@@ -192,6 +194,7 @@ class LedgerCalls(ChannelCalls):
     async def get_merge_progress(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
     ) -> MergeProgress:
+        """Return the running merge's `step`, `fraction`, `row_count` and `radius`."""
         path = format_path(part_type, "merge-progress")
         return await self._request_ledger(part_type, "GET", path, MergeProgress, timeout_seconds)
 
@@ -334,6 +337,7 @@ class LedgerCalls(ChannelCalls):
     async def list_contribution_ids(
         self, part_type: str, version: int | None = None, *, timeout_seconds: float = TIMEOUT
     ) -> list[str]:
+        """Like `list_contributions`, but return only the IDs."""
         records = await self.list_contributions(part_type, version, timeout_seconds=timeout_seconds)
         return [record.receipt.contribution_id for record in records]
 
@@ -356,5 +360,6 @@ class LedgerCalls(ChannelCalls):
     async def list_stations(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
     ) -> list[StationStatus]:
+        """Return each station's contribution count, last sequence and last acknowledgement."""
         path = format_path(part_type, "stations")
         return await self._request("GET", path, list[StationStatus], timeout_seconds)

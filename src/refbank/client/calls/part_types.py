@@ -117,6 +117,7 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         is_restored: bool = False,
         timeout_seconds: float = TIMEOUT,
     ) -> PartType:
+        """Replace the settings that decide which nodes load the bank."""
         path, query = format_path(name, "settings"), {"is_restored": int(is_restored)}
         return await self._request_change(name, "PUT", path, timeout_seconds, settings, query)
 
@@ -132,6 +133,9 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
 
         Return None if the part type has no version yet. After a timeout, the merge goes on. The
         request for the change has at most the default timeout; the rest is for the merge.
+        A larger bank that does not fit on the disks is refused. If the merge delays an upload or a
+        removal for 150 s, or pauses acknowledgements for 10 s, the change takes several versions.
+        After growth, stations send the patches that they had withheld.
         """
         message = create_message(CapacityRequest, capacity=capacity)
         path, deadline = format_path(name, "capacity"), time.monotonic() + timeout_seconds

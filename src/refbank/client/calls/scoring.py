@@ -71,6 +71,9 @@ class ScoringCalls(BaseCalls):
         With `fail_fast`, the call does not wait for its timeout while no node is reachable.
         `without_removed_rows` is for a Station's removal guard; see ScoreQuery.
         `own_floor` is a Station's (version, digest), on which it stays while `channel` is below it.
+        The call starts again if a concurrent one returns a newer version. A background call raises
+        UnavailableError after three attempts, so give a long one a `version` or its own client. A
+        timeout or a cancellation stops the search on the node.
         """
         floor = own_floor if own_floor and version in (None, own_floor[0]) else None
         query = create_message(

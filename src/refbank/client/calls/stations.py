@@ -206,7 +206,7 @@ class StationCalls(LedgerCalls):
     ) -> list[ReceivedReport]:
         """Return the newest report of each station that was open in the last 10 minutes.
 
-        That of a station which scored on its replica, and did not close, stays for a day.
+        That of a station which scored on its replica, and did not close, stays for 30 days.
         """
         path = format_path(part_type, "station-reports")
         return await self._request("GET", path, list[ReceivedReport], timeout_seconds)

@@ -81,6 +81,7 @@ class VersionCalls(BaseCalls):
     async def export_vector_ids(
         self, part_type: str, version: int | None = None, *, timeout_seconds: float = TIMEOUT
     ) -> VectorIds:
+        """Return the ascending vector IDs of a version's rows, as in `export_vectors`."""
         path = format_version_path(part_type, version, "vector-ids")
         return await self._request_ids(path, timeout_seconds, restart_timeout_on_progress=True)
 

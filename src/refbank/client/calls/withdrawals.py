@@ -113,6 +113,8 @@ class WithdrawalCalls(LedgerCalls):
         """Exclude rows from all later versions: those named, and those of `approval`.
 
         One version applies the withdrawals of up to 64 contributions. A repetition has no effect.
+        `contributions` has up to 100,000 rows, in `refbank.protocol.withdrawals.RowSelection`s.
+        Each 64 of them are one request, and an error undoes no earlier request.
         """
         path, size = format_path(part_type, "withdrawals"), MAX_WITHDRAWN_CONTRIBUTION_COUNT
         replies: list[WithdrawalReply] = []

@@ -12,10 +12,15 @@ from refbank.server.scoring.searches import SearchJob
 
 _BUCKET_SECONDS = (0.01, 0.02, 0.035, 0.05, 0.075, 0.1, 0.15, 0.25, 0.5, 1, math.inf)
 _PARTS = Counter(
-    "refbank_scored_parts", "Live searches, by their time in the node.", ["bucket", "delayed"]
+    "refbank_scored_parts",
+    "Live searches. bucket bounds their seconds in the node, and is not cumulative. A delayed one "
+    "ran behind those of other stations.",
+    ["bucket", "delayed"],
 )
 _SECONDS = Counter(
-    "refbank_scored_part_seconds", "The time of those searches, by phase.", ["bucket", "phase"]
+    "refbank_scored_part_seconds",
+    "The time of live searches to receive, queue, search and reply, and their cpu time.",
+    ["bucket", "phase"],
 )
 _PHASES = "receive", "queue", "search", "reply", "cpu"
 

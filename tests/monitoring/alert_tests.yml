@@ -84,12 +84,16 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {severity: critical, instance: "b:7700"}
-            exp_annotations: {summary: "Writes to the data disk of b:7700 fail or stall"}
+            exp_annotations:
+              summary: "Writes to the data disk of b:7700 fail or stall"
+              description: "Free space, or replace the disk."
       - alertname: RefbankDiskFailing
         eval_time: 10m
         exp_alerts:
           - exp_labels: {severity: critical, subject: b}
-            exp_annotations: {summary: "Writes to the data disk of b fail or stall"}
+            exp_annotations:
+              summary: "Writes to the data disk of b fail or stall"
+              description: "Free space, or replace the disk."
 
   - name: a held upload fires after 15 minutes
     interval: 1m

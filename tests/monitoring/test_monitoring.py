@@ -120,6 +120,7 @@ def test_the_metrics_hold_the_state_and_every_name_of_the_rules_and_the_manual(c
     names.add("refbank_problem")  # It has no sample while the cluster is healthy.
     assert set(re.findall(r"\brefbank_\w+", rules + manual)) - names == set()
     assert [name for name in re.findall(r"alert: (\w+)", rules) if name not in manual] == []
+    assert rules.count(" description: ") == rules.count("- alert: ")
     paths = {key[1] for key in samples if key[0] == "refbank_requests_total"}
     for pattern in re.findall(r'path=~?"([^"]+)"', rules):
         assert any(re.fullmatch(pattern, path) for path in paths), pattern

@@ -1,10 +1,6 @@
 # `make demo` and `make test` set everything up in .venv/ and .tools/. Neither needs root.
 PYTHON ?= python3
 PYTEST_ARGUMENTS ?=
-# The output of benchmarks.verdicts.tile_features; without it, `make benchmark` skips those.
-FEATURES_DIRECTORY ?=
-# Likewise the output of benchmarks.real_bank.
-BANK_DIRECTORY ?=
 
 BIN := .venv/bin
 # One for each core, within the memory; see tests/plugins/scheduling.py.
@@ -14,8 +10,8 @@ PYTEST = $(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadgroup --no-load
 unexport PYTHONDONTWRITEBYTECODE
 export PATH := $(PATH):$(CURDIR)/.tools/bin
 
-.PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm benchmark lint
-.PHONY: test-free-threaded free-threaded-kernels benchmark-rate
+.PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm lint
+.PHONY: test-free-threaded free-threaded-kernels
 .PHONY: install etcd chromium fault-tools kernels bytecode previous-release clean
 
 demo: install
@@ -59,43 +55,6 @@ test-tutorial:
 	$(PYTHON) -m venv $(TUTORIAL_DIRECTORY)
 	$(TUTORIAL_DIRECTORY)/bin/pip install --quiet --disable-pip-version-check -e '.[tutorial,test]'
 	$(TUTORIAL_DIRECTORY)/bin/pytest -m pretrained tests/tutorial $(PYTEST_ARGUMENTS)
-
-SCORING := $(BIN)/python -m benchmarks.scoring.limits --row-count 2777
-SMALL_SCORING := $(SCORING) --part-type-count 1 --cores-per-node 1 --phases
-
-RATE := $(BIN)/python -m benchmarks.scoring.rate
-
-# The main number. It needs 24 cores.
-benchmark-rate: install
-ifdef BANK_DIRECTORY
-	$(RATE) --bank-directory $(BANK_DIRECTORY) --cores-per-node 16 --trial-seconds 30
-endif
-	$(RATE) --profile overlapping --cores-per-node 16
-	$(RATE)
-
-benchmark: install benchmark-rate
-	$(BIN)/pip install --quiet --disable-pip-version-check --editable '.[benchmark]'
-	taskset -c 0 $(BIN)/python -m benchmarks.search.one_core $(FEATURES_DIRECTORY:%=--features-directory %)
-ifdef BANK_DIRECTORY
-	taskset -c 0 $(BIN)/python -m benchmarks.search.real_features $(BANK_DIRECTORY)
-endif
-	$(SCORING)
-	$(SCORING) --profile overlapping --part-type-count 1 --cores-per-node 4 --phases publication failures
-	$(SMALL_SCORING) --profile isotropic
-	$(SMALL_SCORING) --profile diffuse
-	$(BIN)/python -m benchmarks.scoring.fairness
-ifdef BANK_DIRECTORY
-	$(BIN)/python -m benchmarks.uploads.hourly_sync $(BANK_DIRECTORY)/bank.npy
-	$(BIN)/python -m benchmarks.uploads.hourly_sync $(BANK_DIRECTORY)/bank.npy \
-	  --dimension 1536 --image-count 4 --capacity 100000
-	$(BIN)/python -m benchmarks.replicas.station --features-directory $(BANK_DIRECTORY) \
-	  --phases steady modes updates sync service
-endif
-ifdef FEATURES_DIRECTORY
-	$(SMALL_SCORING) --capacity 648000 --row-count 900 \
-	  --normal-file $(FEATURES_DIRECTORY)/tile_normal.npy \
-	  --defective-file $(FEATURES_DIRECTORY)/tile_defective.npy
-endif
 
 # conda-forge builds Python against old headers, so it lacks constants and calls that others have.
 CONDA_DIRECTORY ?= .tools/conda-python
@@ -189,3 +148,5 @@ $(BIN)/pip:
 
 clean:
 	rm -rf .venv .tools dist
+
+include benchmarks/targets.mk

@@ -90,11 +90,13 @@ def main():
         for kind in "normal", "defective":
             np.save(options.output_directory / f"{kind}.npy", pool.map(extract, tasks[kind]))
         shape = options.row_count, options.dimension
-        bank = np.lib.format.open_memmap(options.output_directory / "bank.npy", "w+", "<f4", shape)
+        partial_path = options.output_directory / "bank.partial"
+        bank = np.lib.format.open_memmap(partial_path, "w+", "<f4", shape)
         for index, patches in enumerate(pool.imap(extract, tasks["bank"], 8)):
             rows = bank[index * PATCH_COUNT : (index + 1) * PATCH_COUNT]
             rows[:] = patches[: len(rows)]
         bank.flush()
+    partial_path.replace(partial_path.with_suffix(".npy"))
 
 
 if __name__ == "__main__":

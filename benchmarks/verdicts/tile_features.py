@@ -63,6 +63,7 @@ def assign_tiles(paths):
 
 
 def write_features(image_directory, output_directory, extract_patches):
+    output_directory.mkdir(parents=True, exist_ok=True)
     for kind, paths in list_paths(image_directory).items():
         exposures = [parse_name(path)[1] for path in paths]
         np.save(output_directory / f"tile_{kind}_sources.npy", [assign_tiles(paths), exposures])

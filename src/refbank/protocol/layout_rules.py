@@ -80,6 +80,16 @@ def check_removal(members: Sequence[Member], removed: Member, *, is_group_used: 
             )
 
 
+def check_move(members: Sequence[Member], source: str, target: str) -> None:
+    """Refuse a `target` group that survives no failure, unless `source` is no larger."""
+    sizes = count_group_nodes(members)
+    if sizes[target] < (min_size := min(sizes[source], MIN_REDUNDANT_NODE_COUNT)):
+        raise ConflictError(
+            f"{_describe_set(target, sizes[target])} cannot survive a failure; a move from "
+            f"group={source!r} needs node_count={min_size}, so first add nodes to it"
+        )
+
+
 def choose_group(
     members: Sequence[Member], used_bytes: Mapping[str, int], free_bytes: Mapping[str, int]
 ) -> str:

@@ -126,6 +126,7 @@ class Mover:
             self._peers.member,
         )
         if (move := snapshot.move).state != "complete" and move.target == own.group:
+            snapshot.check_target_size()
             if move.copies.get(own.node_id) != snapshot.get_disk_label(own.node_id):
                 await self._copy_files(archive, move)
             await snapshot.record_copy()
@@ -172,8 +173,9 @@ class Mover:
     async def _delete_archive(self, archive: Archive) -> None:
         """An orphan keeps the whole directory, until it is restored or discarded.
 
-        A disaster can take the group's copies after the move, so they are counted again.
+        The group can lose copies or nodes after the move, so both are counted again.
         """
+        (await MoveSnapshot.read(archive.coordinator, archive.name)).check_target_size()
         tail, history = await archive.reconcile_copies(), archive.store.history
         for _, digests in await asyncio.to_thread(list, history.iterate_permanent_blobs(0)):
             for start in range(0, len(digests), PAGE_SIZE):

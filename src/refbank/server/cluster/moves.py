@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from refbank.banks.disk_space import estimate_base_bytes
 from refbank.errors import ConflictError
 from refbank.failpoints import trigger_failpoint
+from refbank.protocol.layout_rules import check_move
 from refbank.protocol.messages import PartType
 from refbank.protocol.moves import Move
 from refbank.quorum import is_majority
@@ -57,6 +58,10 @@ class MoveSnapshot:
         revision = self.result.get_revision(keys.DISK_RESETS + node_id)
         return f"{decode_epoch(self.result.records)}/{revision}"
 
+    def check_target_size(self) -> None:
+        """A node that is down can be removed from the target. The move then waits for another."""
+        check_move(self._coordinator.catalog.list_members(), self.move.source, self.move.target)
+
     def _list_reset_keys(self, group: str) -> list[str]:
         return [keys.DISK_RESETS + m.node_id for m in self._coordinator.catalog.list_group(group)]
 
@@ -73,6 +78,7 @@ class MoveSnapshot:
 
     async def _add_copy(self, node_id: str) -> bool:
         """Also enter the next state if this copy completes a majority."""
+        self.check_target_size()
         move, puts = self.move, {}
         group = self._coordinator.catalog.list_group(move.target)
         labels = {member.node_id: self.get_disk_label(member.node_id) for member in group}
@@ -107,6 +113,7 @@ class MoveSnapshot:
 
 def _check_target(coordinator: Coordinator, part_type: PartType, group: str) -> None:
     select_group(coordinator, group, 0)
+    check_move(coordinator.catalog.list_members(), part_type.group, group)
     head, dimension = coordinator.catalog.heads.get(part_type.name), part_type.dimension
     byte_count = 0
     if head is not None:

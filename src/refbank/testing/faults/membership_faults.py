@@ -7,6 +7,7 @@ import functools
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
+from refbank.protocol.layout_rules import MIN_REDUNDANT_NODE_COUNT
 from refbank.quorum import compute_max_minority
 from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import (
@@ -117,20 +118,24 @@ def kill_all_during_membership_changes(testbed: FaultTestbed) -> None:
 
 
 def kill_all_during_moves(testbed: FaultTestbed) -> None:
-    """Every part type moves to a new group and back, where a minority then loses its disks."""
+    """Every part type moves to a new group and back. In each, a minority then loses its disks."""
 
     def move_part_types(group: str, timeout_seconds: float) -> None:
         for part_type in PART_TYPES:
             testbed.client.move_part_type(part_type.name, group, timeout_seconds=timeout_seconds)
 
-    index = _add_node(testbed, is_voting=False, group="second")
+    indices = [
+        _add_node(testbed, is_voting=False, group="second") for _ in range(MIN_REDUNDANT_NODE_COUNT)
+    ]
     for group in ("second", "main"):
         _kill_all_during_call(testbed, functools.partial(move_part_types, group))
         testbed.expect_recovery()
         testbed.expect_publishing()
-    restart_with_empty_disks(testbed, testbed.choose_minority())
-    testbed.expect_recovery()
-    _remove_node(testbed, index)
+        minority = testbed.choose_minority() if group == "main" else testbed.rng.sample(indices, 1)
+        restart_with_empty_disks(testbed, minority)
+        testbed.expect_recovery()
+    for index in indices:
+        _remove_node(testbed, index)
 
 
 def _expect_replacement(testbed: FaultTestbed, failed: int, spare: int) -> None:

@@ -82,7 +82,6 @@ class GroupNode:
         self.blobs = self.archive.store.blobs
         self._backlog = SimpleNamespace(
             admit_upload=AsyncMock(),
-            compute_speedup=lambda _: 1.0,
             estimate_seconds=lambda _, tail: [0.0] * len(tail.contributions),
             pending={},
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,9 +12,10 @@ from refbank import lateness
 from refbank.concurrency import cancel_tasks
 from refbank.lateness import Deadline
 from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster import keys
 from refbank.server.concurrency import Signal, run_periodically
-from refbank.server.merging import decisions, leases, progress, publication
+from refbank.server.merging import decisions, leases, progress, publication, scheduler
 from refbank.server.merging.progress import MergeTracker
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.server.workers import cpu_usage
@@ -56,6 +58,7 @@ def run_schedulers(nodes, monkeypatch):
             Backlog(node.coordinator, 1),
             SimpleNamespace(watch_merge_step=lambda step: step),
             SimpleNamespace(may_publish=True),
+            Mock(),
         )
         node.merges._idle_cores = Mock(has_spare_capacity=True)
 
@@ -130,12 +133,15 @@ async def test_a_starved_merge_moves_only_to_a_node_with_idle_cores(nodes, run_s
         node.merges._idle_cores.has_spare_capacity = False
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(MergeTracker, "is_starved", True)
+        patch.setattr(MergeTracker, "is_computing", True)
         patch.setattr(decisions, "_MAX_STARVED_AGE_SECONDS", 1.0)
         async with run_schedulers():
-            await wait_until(lambda: nodes[0].workers.supervisors["p"].is_urgent)
+            limit_scoring = nodes[0].merges._limit_scoring
+            await wait_until(lambda: limit_scoring.call_args.args[0] < 1)
             assert not any(node.merges.get_progress("p") for node in nodes[1:])
             nodes[2].merges._idle_cores.has_spare_capacity = True
             await wait_until(lambda: "p" in nodes[2].catalog.heads)
+            await wait_until(lambda: limit_scoring.call_args.args[0] == math.inf)
     assert nodes[2].after_merge.await_count and not nodes[1].after_merge.await_count
 
 
@@ -197,7 +203,7 @@ def test_an_urgent_merge_that_shares_its_cores_is_not_late(monkeypatch):
         tracker.record_sample(STARVED)
         tracker.update_urgency(clock.monotonic(), estimated_seconds=400)
         flags.append((tracker.is_urgent, tracker.is_late))
-    assert (flags[0], flags[3], flags[-1]) == ((False, False), (True, True), (True, False))
+    assert (flags[0], flags[8], flags[-1]) == ((False, False), (True, True), (True, False))
 
 
 def test_a_merge_that_waits_for_a_download_after_a_starved_call_is_not_starved(monkeypatch):
@@ -262,14 +268,53 @@ def test_one_idle_sample_is_no_spare_capacity(monkeypatch):
     assert flags == [False, False, False, False, True]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the call starts again, with half of the CPU time"
+def simulate_merges(monkeypatch, durations, saturated_at, started_at):
+    """Return when one node's merges have ended, and the lowest limit of its scoring.
+
+    The trackers and the scheduler's decision are real. Each merge is one call on 8 cores. From
+    `saturated_at`, scoring takes all that it may, and the handling of requests a tenth of the rest.
+    """
+    clock = SimpleNamespace(monotonic=Mock(return_value=started_at))
+    for module in progress, scheduler:
+        monkeypatch.setattr(module, "time", clock)
+    limits, remaining = [math.inf], dict(enumerate(durations))
+    backlog = SimpleNamespace(
+        pending={name: PendingWork(1, first_seen_at=0.0, tail=name) for name in remaining},
+        estimate_seconds=lambda _, name: [durations[name] - 120, 120],
+    )
+    merges = MergeScheduler(Mock(), None, backlog, None, None, limits.append)
+    merges._publications = {name: Mock(tracker=MergeTracker(name)) for name in remaining}
+    while remaining:
+        clock.monotonic.return_value += 1
+        speed = 1.0 if clock.monotonic() < saturated_at else 0.9 * max(1 - limits[-1], 0.07)
+        core_count = 8 * speed / len(remaining)
+        sample = CpuSample(1.0, 8, core_count, 8 - core_count)
+        for name in list(remaining):
+            tracker = merges._publications[name].tracker
+            tracker.record_sample(sample.exclude_cores(8 * speed - core_count))
+            assert not tracker.is_urgent  # The call would start again.
+            remaining[name] -= core_count / 8
+            if remaining[name] <= 0:
+                del remaining[name], merges._publications[name]
+        merges._update_scoring_limit()
+    return clock.monotonic(), min(limits)
+
+
+@pytest.mark.parametrize("saturated_at", [0, 260, 470])
+@pytest.mark.parametrize(
+    ("durations", "started_at"),
+    [
+        pytest.param([420], 60, id="the longest backlog"),
+        pytest.param([420], 400, id="a burst behind the oldest admissible entry"),
+        pytest.param([720], 10, id="the largest single upload"),
+        pytest.param([250] * 3, 0, id="all part types of a node"),
+    ],
 )
-def test_the_longest_merge_ends_in_time_if_scoring_saturates_every_node_midway(record_samples):
-    """A model with the real tracker. The merge is one call of 420 s, admission's limit."""
-    tracker = record_samples(HEALTHY, 200)
-    while not tracker.is_urgent:
-        record_samples(STARVED, 1)
-    sharing = CpuSample(1.0, 8, cpu_seconds=4.0, queued_seconds=4.0)
-    record_samples(sharing, round(420 / sharing.speed))
-    assert progress.time.monotonic() <= 900
+def test_merges_end_in_time_if_scoring_saturates_every_node(
+    monkeypatch, durations, started_at, saturated_at
+):
+    assert simulate_merges(monkeypatch, durations, saturated_at, started_at)[0] <= 900
+
+
+def test_the_longest_backlog_takes_no_time_from_light_scoring(monkeypatch):
+    assert simulate_merges(monkeypatch, [420], math.inf, 60) == (480, math.inf)

@@ -200,10 +200,8 @@ class Group:
         for name, part_type in self.catalog.part_types.items():
             archive = self._archives[name] = AsyncMock(part_type=part_type)
             archive.name, archive.fetcher.run_with_blobs.return_value = name, [pair_seconds]
-        self.states = {m.node_id: SimpleNamespace(is_busy=True) for m in self.members}
-        peers = SimpleNamespace(get_state=lambda m: self.states[m.node_id], list_preferred=list)
         self.backlog = Backlog(
-            SimpleNamespace(catalog=self.catalog, peers=peers),
+            SimpleNamespace(catalog=self.catalog),
             2,
             AsyncMock(side_effect=self._archives.get),
             is_single_host=False,
@@ -239,27 +237,17 @@ async def test_flooded_part_types_fit_a_majority_and_leave_room_for_a_quiet_one(
     group = Group(UNPRUNABLE, node_count)
     count = await group.count_admitted(group.names[:10], 30, 4000)
     seconds = estimate_total(MergeContext(PART_TYPE, 2_000_000, 2), create_flood(4000, 1e-9)[:1])
-    assert 600 < count * seconds / majority < 780
+    assert 600 < count * seconds / majority < 750
     await group.admit_upload("p29", "s", 1000)
 
 
-@pytest.mark.parametrize(
-    ("busy_count", "down_count", "other_row_count", "speedup"),
-    [(0, 0, 0, 1.8), (0, 2, 0, 1.8), (1, 0, 0, 1.5), (2, 0, 0, 1.0), (0, 0, 40_000, 1.0)],
-)
-async def test_a_large_backlog_counts_on_the_idle_nodes_of_a_majority(
-    busy_count, down_count, other_row_count, speedup
-):
-    group = Group(UNPRUNABLE, 5)
-    for index, member in enumerate(group.members):
-        state = SimpleNamespace(is_busy=index < busy_count)
-        group.states[member.node_id] = state if index < 5 - down_count else None
-    if other_row_count:
-        group.add_polled_upload("p1", other_row_count)
+@pytest.mark.parametrize("node_count", [1, 5])
+async def test_one_node_can_merge_the_largest_backlog_twice_in_time(node_count):
+    group = Group(UNPRUNABLE, node_count)
     count = await group.count_admitted(["p0"], 100, 4000)
     context = MergeContext(PART_TYPE, 2_000_000, 2)
     seconds = estimate_total(context, create_flood(4000, UNPRUNABLE)[:count])
-    assert 400 < seconds / speedup <= 420
+    assert 400 < seconds <= 420
 
 
 @pytest.mark.parametrize(("capacity", "expected_count"), [(2**22, 48), (2**22 + 1, 16)])
@@ -307,7 +295,7 @@ async def test_the_fixed_cost_of_many_small_versions_fits_the_deadline():
     group = Group(CLUSTERED, 1, part_type_count=2000)
     group.catalog.heads.clear()
     count = await group.count_admitted(group.names, 1, 256)
-    assert 1500 < count < 780 / 0.4
+    assert 1500 < count < 750 / 0.4
 
 
 async def test_the_fixed_cost_of_a_version_is_that_of_release_0_5_until_the_upgrade_is_complete():
@@ -316,7 +304,7 @@ async def test_the_fixed_cost_of_a_version_is_that_of_release_0_5_until_the_upgr
     group.catalog.heads.clear()
     group.catalog.feature_level = FEATURE_LEVEL_0_6 - 1
     count = await group.count_admitted(group.names[:450], 1, 256)
-    assert 700 < 4 * count / 2 < 780
+    assert 700 < 4 * count / 2 < 750
 
 
 @pytest.mark.parametrize(
@@ -374,7 +362,7 @@ def test_an_idle_node_starts_before_one_with_a_long_merge(busy_index, monkeypatc
             workers=SimpleNamespace(is_full=False),
         )
         backlog, witness_wait = group.backlog, SimpleNamespace(may_publish=True)
-        scheduler = MergeScheduler(services, None, backlog, None, witness_wait)
+        scheduler = MergeScheduler(services, None, backlog, None, witness_wait, None)
         loads = backlog.estimate_merger_loads()
         assert scheduler._should_start("p1", backlog.pending["p1"], loads) == (index != busy_index)
 

@@ -1,6 +1,7 @@
 """The lease, hold, restart and commit decisions, without processes or clocks."""
 
 import asyncio
+import math
 from dataclasses import replace
 
 import pytest
@@ -14,9 +15,9 @@ from refbank.server.merging.decisions import (
     compute_batch_end,
     compute_slowdown,
     create_commit_transaction,
+    is_deadline_at_risk,
     should_distribute,
     should_lock_tail,
-    should_raise_priority,
     should_restart,
     should_take_lease,
 )
@@ -73,22 +74,20 @@ def test_a_batch_ends_after_a_pause_or_after_at_most_ten_seconds():
 
 
 @pytest.mark.parametrize(
-    ("mebibytes", "started_at", "changed_at", "is_divided", "now", "expected"),
+    ("mebibytes", "started_at", "changed_at", "now", "expected"),
     [
-        pytest.param(400, 10, 19, False, 20, (True, True), id="a burst"),
-        pytest.param(400, 18, 19, False, 20, (True, False), id="a short round"),
-        pytest.param(100, 10, 19, False, 20, (False, False), id="steady uploads"),
-        pytest.param(40, 19, 19, False, 20, (False, False), id="a few uploads"),
-        pytest.param(400, 10, 16, False, 20, (False, False), id="a pause"),
-        pytest.param(4000, 10, 61, False, 61, (False, False), id="a minute on one node"),
-        pytest.param(4000, 10, 61, True, 61, (True, True), id="a minute on several"),
-        pytest.param(4000, 10, 121, True, 121, (False, False), id="two minutes"),
+        pytest.param(400, 10, 19, 20, (True, True), id="a burst"),
+        pytest.param(400, 18, 19, 20, (True, False), id="a short round"),
+        pytest.param(100, 10, 19, 20, (False, False), id="steady uploads"),
+        pytest.param(40, 19, 19, 20, (False, False), id="a few uploads"),
+        pytest.param(400, 10, 16, 20, (False, False), id="a pause"),
+        pytest.param(4000, 10, 61, 61, (False, False), id="a minute"),
     ],
 )
 def test_a_round_waits_or_is_cancelled_while_a_burst_lasts(
-    mebibytes, started_at, changed_at, is_divided, now, expected
+    mebibytes, started_at, changed_at, now, expected
 ):
-    inflow = decisions.Inflow(mebibytes * 2**20, started_at, changed_at, 0.0, is_divided)
+    inflow = decisions.Inflow(mebibytes * 2**20, started_at, changed_at, 0.0)
     assert (inflow.is_burst(now), inflow.should_cancel_round(now)) == expected
 
 
@@ -151,7 +150,7 @@ def test_a_stream_of_retractions_does_not_delay_a_full_backlog(upload_seconds, i
 def test_a_merge_takes_time_from_scoring_only_for_its_deadline(
     age_seconds, remaining_seconds, speed, expected
 ):
-    assert should_raise_priority(age_seconds, remaining_seconds, speed) == expected
+    assert is_deadline_at_risk(age_seconds, remaining_seconds, speed) == expected
 
 
 def test_the_slowdown_follows_long_merges_and_ignores_fixed_costs():
@@ -225,3 +224,20 @@ def test_in_a_flood_only_a_pause_starts_an_early_merge():
     assert decisions.compute_batch_end(2**21, 0.0, 10.0) == 1.5
     assert decisions.compute_batch_end(2**21, 0.0, 10.0, is_flooded=True) == 13.0
     assert decisions.compute_batch_end(2**21, 0.0, 100.0, is_flooded=True) == 60.0
+
+
+@pytest.mark.parametrize(
+    ("age_seconds", "remaining_seconds", "is_at_risk", "expected_limit"),
+    [
+        pytest.param(60, 420, False, math.inf, id="a healthy merge at admission's limit"),
+        pytest.param(60, 100, True, 0.4, id="a starved merge"),
+        pytest.param(340, 400, False, 0.1, id="a second attempt"),
+        pytest.param(60, 720, False, 0.05, id="the largest single upload"),
+        pytest.param(3600, 420, False, math.inf, id="after a lost quorum"),
+    ],
+)
+def test_scoring_yields_only_what_the_deadline_needs(
+    age_seconds, remaining_seconds, is_at_risk, expected_limit
+):
+    share = decisions.compute_required_share(age_seconds, remaining_seconds)
+    assert decisions.compute_scoring_limit(share, is_at_risk) == pytest.approx(expected_limit)

@@ -26,6 +26,7 @@ async def create_scheduler(node):
         SimpleNamespace(pending={"p": work}),
         SimpleNamespace(watch_merge_step=lambda step: step),
         SimpleNamespace(may_publish=True),
+        Mock(),
     )
     return merges, work
 

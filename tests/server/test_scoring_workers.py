@@ -1,11 +1,14 @@
 """The scoring workers, with real searches."""
 
 import contextlib
+import functools
 import math
 import queue
 import threading
 import time
 from dataclasses import dataclass
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -259,3 +262,15 @@ def test_background_job_overtakes_a_deep_stack_of_slow_parts(node, monkeypatch):
     job = node.submit_job("healthy", PARTS[1], "background")
     wait_until(lambda: not node.outcomes.empty())
     assert node.check_next_outcome() is job
+
+
+@pytest.mark.parametrize(("utilization", "expected_pauses"), [(0.2, []), (0.9, [3.0])])
+def test_workers_pause_only_above_their_limit(monkeypatch, utilization, expected_pauses):
+    pauses, pool = [], workers.ScoringWorkers(1)
+    clock = SimpleNamespace(monotonic=time.monotonic, thread_time=Mock(), sleep=pauses.append)
+    clock.thread_time.side_effect = [0.0, 0.0625]
+    monkeypatch.setattr(workers, "time", clock)
+    pool.get_utilization, pool._queue = lambda: utilization, Mock()
+    pool.limit_utilization(0.25)
+    pool._run_slice(Mock(is_joinable=True), workers._Search([]), functools.partial(bool, True))
+    assert [seconds / 0.0625 for seconds in pauses] == expected_pauses

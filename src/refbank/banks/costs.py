@@ -27,7 +27,6 @@ _ROW_SECONDS, _ROW_SECONDS_PER_VALUE, _MAX_ROW_THREAD_COUNT = 15e-6, 0.25e-6, 4
 # An evicted row's vectors are read and scored again, and some of them then evict further rows.
 _CELLS_PER_EVICTION = 1.5
 _READ_SECONDS_PER_VALUE = 0.02e-6
-_UNDIVIDED_SHARE = 1 / 3  # of a large merge's duration on one node, which more nodes do not shorten
 # Of each row in a worker's memory. A worker keeps only the codes of a larger bank.
 _BANK_COPY_COUNT, _ENTERING_COPY_COUNT, _MAX_WORKER_BYTES = 1.5, 3.0, 8 * 10**9
 PROBE_COUNT, SAMPLE_COUNT = 256, 4096  # rows of an upload, for `estimate_entering_share`
@@ -60,11 +59,6 @@ def estimate_merge_bytes(part_type: PartType, bank_row_count: int, new_row_count
     entering_count = min(new_row_count, part_type.capacity)
     copy_count = _BANK_COPY_COUNT * bank_row_count + _ENTERING_COPY_COUNT * entering_count
     return min(int(4 * part_type.dimension * copy_count), _MAX_WORKER_BYTES)
-
-
-def estimate_speedup(node_count: int) -> float:
-    """Return how many times faster than on one node a large merge is on `node_count` idle ones."""
-    return 1 / (_UNDIVIDED_SHARE + (1 - _UNDIVIDED_SHARE) / max(node_count, 1))
 
 
 def estimate_merge_seconds(

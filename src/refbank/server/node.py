@@ -93,8 +93,6 @@ from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile, create_directory, write_checked_file
 from refbank.system.memory import read_total_memory_bytes
 
-_BUSY_UTILIZATION = 0.25
-
 logger = logging.getLogger(__name__)
 
 
@@ -253,7 +251,12 @@ class Node:
             self.coordinator, placement, self._workers, self.tree_runner, space, merge_thread_count
         )
         self.merges = MergeScheduler(
-            services, self.archives, self.backlog, self.disk, self._witness_wait
+            services,
+            self.archives,
+            self.backlog,
+            self.disk,
+            self._witness_wait,
+            self.scoring.workers.limit_utilization,
         )
         self.reporter.list_merges = self.merges.list_progress
         self._mover = Mover(
@@ -331,7 +334,6 @@ class Node:
             delay_seconds=max(disk_seconds, link_seconds),
             has_link_delay=link_seconds > 0,
             upload_space_bytes=self.disk.upload_space_bytes if has_storage else None,
-            is_busy=has_storage and self.scoring.workers.get_utilization() > _BUSY_UTILIZATION,
             late_merges=self.merges.late_merges,
         )
 

@@ -12,7 +12,6 @@ from dataclasses import replace
 from refbank.banks.costs import (
     estimate_merge_bytes,
     estimate_mixed_version_seconds,
-    estimate_speedup,
     estimate_version_seconds,
 )
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
@@ -42,7 +41,6 @@ _STUCK_SECONDS = 900.0  # An older backlog that no node merges does not limit ot
 # With more backlogs than this, those of the other part types are estimated at this interval.
 _MAX_FRESH_ESTIMATE_COUNT, _ESTIMATE_INTERVAL_SECONDS = 32, 1.0
 _MAX_TAIL_SAMPLING_COUNT = 4  # for which an upload waits, before it is measured by itself
-_MIN_DIVIDED_SECONDS = 60.0  # of a backlog for whose merge the other nodes count
 _EMPTY_TAIL = Tail()
 
 
@@ -99,19 +97,6 @@ class Backlog:
             return 1
         return compute_majority(len(self._catalog.list_group(part_type.group)))
 
-    def compute_speedup(self, part_type: PartType) -> float:
-        """Return the gain from the nodes that have idle cores, if a minority of them fails."""
-        if self._is_single_host or self._catalog.feature_level < FEATURE_LEVEL_0_6:
-            return 1.0
-        peers, group = self._coordinator.peers, self._catalog.list_group(part_type.group)
-        states = [peers.get_state(member) for member in group]
-        preferred = peers.list_preferred(group)
-        busy_count = sum(
-            state is not None and (state.is_busy or member not in preferred)
-            for member, state in zip(group, states, strict=True)
-        )
-        return estimate_speedup(compute_majority(len(group)) - busy_count)
-
     def _create_context(self, part_type: PartType) -> MergeContext:
         head, work = self._catalog.heads.get(part_type.name), self._get_work(part_type.name)
         removal_seconds = 0.0
@@ -166,11 +151,9 @@ class Backlog:
     def _create_group_context(self, part_type: PartType) -> MergeContext:
         backlogs = self._estimate_backlogs()
         others = [item for name, item in backlogs.items() if name != part_type.name]
-        is_large = max(backlogs.get(part_type.name, [0.0])) > _MIN_DIVIDED_SECONDS
         return replace(
             self._create_context(part_type),
             node_count=self._count_machines(part_type),
-            speedup=self.compute_speedup(part_type) if is_large else 1.0,
             least_other_seconds=sum(least for least, _ in others),
             other_seconds=sum(largest for _, largest in others),
         )

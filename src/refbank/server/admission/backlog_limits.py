@@ -1,7 +1,8 @@
 """Decides whether a part type's merge backlog has room for an upload, without I/O.
 
-An acknowledgement starts a 15-minute clock, and the limits leave room for one failed merge. An
-upload counts until its version is committed, also if it is retracted.
+An acknowledgement starts a 15-minute clock, and the limits leave room for one failed merge. They
+count on one node, since the others may fail or become busy. An upload counts until its version is
+committed, also if it is retracted.
 """
 
 from __future__ import annotations
@@ -31,7 +32,7 @@ _MAX_COUNT, _MAX_STATION_COUNT = 10_000, 4000
 MAX_UPLOAD_SECONDS = 600.0  # One upload may exceed its station's limit.
 # For each merging node, of all of a group's part types. A part type may have a multiple of what
 # remains free, so that flooded ones always leave room for one with a smaller backlog.
-_MAX_NODE_SECONDS, _MAX_FREE_RATIO = 780.0, 2.0
+_MAX_NODE_SECONDS, _MAX_FREE_RATIO = 750.0, 2.0
 _NEGLIGIBLE_OTHER_SECONDS = 60.0  # for each merging node; it fits beside any one part type
 REMOVAL_SECONDS = 90.0  # of each version that applies removals, which their budget aims at
 # Of the uploads that are estimated at the worst case, which a slower processor can exceed.
@@ -66,7 +67,6 @@ class MergeContext:
     least_other_seconds: float = 0.0
     vector_count: int = 0  # of the history
     version_seconds: float = 0.0  # the fixed cost
-    speedup: float = 1.0  # of a large merge, by the other nodes of the group
 
     def may_rescore_much(self, row_count: int) -> bool:
         """Return whether the entering share of `row_count` new rows is worth a search."""
@@ -180,12 +180,10 @@ class PendingUploads:
             # Removals shrink the limit of all stations and that of one in proportion.
             station_seconds *= _MAX_SECONDS / (_MAX_SECONDS - context.removal_seconds)
             excess_seconds = max(station_seconds.max() - _MAX_STATION_SECONDS, 0.0)
-            # A node with a long merge of its own takes no tasks of another.
-            speedup = context.speedup if other_seconds <= _NEGLIGIBLE_OTHER_SECONDS else 1.0
             own = f"station_id={upload.station_id!r}"
             limits = [
                 ("s since its oldest entry", context.age_seconds, MAX_BACKLOG_AGE_SECONDS),
-                ("s of merging", (station_seconds.sum() - excess_seconds) / speedup, _MAX_SECONDS),
+                ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
                 (
                     "s of merging beside other part types",
                     total_seconds + context.removal_seconds + context.version_seconds,

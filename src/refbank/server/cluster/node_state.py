@@ -32,6 +32,5 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     delay_seconds: float = 0.0  # of its disk or its link; see delays.py
     has_link_delay: bool = False
     upload_space_bytes: int | None = None  # on a storage node's disk; None in release 0.5.0
-    is_busy: bool = False  # Scoring leaves too little of its cores for another node's merge.
     # The part types whose merge on this node is late, each with whether it lacks CPU time.
     late_merges: dict[str, bool] = {}

@@ -48,7 +48,6 @@ class BacklogView:
             started_at,
             work.changed_at,
             work.first_seen_at,
-            self._backlog.compute_speedup(part_type) > 1,
         )
 
     def is_blocking_other_part_type(self, now: float) -> bool:

@@ -22,8 +22,6 @@ _RANK_DELAY_SECONDS = 2.0
 _MAX_COUNTED_FAILURE_COUNT = 10
 _BATCH_BYTES_PER_SECOND = 4 * 2**20
 _MAX_STEADY_BATCH_SECONDS, _MAX_BATCH_SECONDS = 10.0, 60.0  # The second is for a flood.
-# A divided merge may wait longer, since its first attempt has more nodes than admission counts on.
-_MAX_DIVIDED_BATCH_SECONDS = 120.0
 _MAX_QUIET_SECONDS = 3.0
 _MIN_CANCELLED_ROUND_SECONDS = 5.0  # A shorter round costs less than a new worker.
 
@@ -50,6 +48,10 @@ _MAX_UNPROFITABLE_RESTART_COUNT = 3
 
 _MAX_PROJECTED_AGE_SECONDS = 600.0  # of the oldest entry when a starved merge would end
 _MAX_STARVED_AGE_SECONDS = 180.0  # whatever the estimate says
+_DEADLINE_SECONDS, _PUBLICATION_SECONDS = 900.0, 60.0  # P5, and its part after the merge
+# Shares of a node's CPU time. Merges that need more than the first take time from scoring.
+_MAX_UNPROTECTED_SHARE, _MIN_PROTECTED_SHARE = 0.7, 0.5
+_REQUEST_HANDLING_SHARE, _MIN_SCORING_SHARE = 0.1, 0.05
 
 _MIN_MEASURED_SECONDS = 20.0
 _FIXED_MERGE_SECONDS = 60.0
@@ -136,13 +138,35 @@ def should_take_lease(view: LeaseView, now: float) -> bool:
     return now >= start_at + _RANK_DELAY_SECONDS * rank
 
 
-def should_raise_priority(age_seconds: float, remaining_seconds: float, speed: float) -> bool:
-    """Return whether a starved merge takes CPU time from scoring, to meet the deadline of P5.
+# The deadline of P5
+
+
+def is_deadline_at_risk(age_seconds: float, remaining_seconds: float, speed: float) -> bool:
+    """Return whether a starved merge must take CPU time from scoring.
 
     `remaining_seconds` is its estimate on idle cores, of which it gets the share `speed`.
     """
     is_at_risk = remaining_seconds > speed * (_MAX_PROJECTED_AGE_SECONDS - age_seconds)
     return is_at_risk or age_seconds > _MAX_STARVED_AGE_SECONDS
+
+
+def compute_required_share(age_seconds: float, remaining_seconds: float) -> float:
+    """Return the share of its node with which a merge ends in time; 0 after the deadline.
+
+    An overdue merge, as after a lost quorum, gains nothing from the refusal of live parts.
+    """
+    if age_seconds >= _DEADLINE_SECONDS:
+        return 0.0
+    left_seconds = _DEADLINE_SECONDS - _PUBLICATION_SECONDS - age_seconds
+    return remaining_seconds / max(left_seconds, 1.0)
+
+
+def compute_scoring_limit(required_share: float, is_at_risk: bool) -> float:
+    """Return the most that scoring may use of a node whose merges need `required_share` of it."""
+    if required_share <= _MAX_UNPROTECTED_SHARE and not is_at_risk:
+        return math.inf
+    merge_share = max(required_share, _MIN_PROTECTED_SHARE) + _REQUEST_HANDLING_SHARE
+    return max(1 - merge_share, _MIN_SCORING_SHARE)
 
 
 # The rounds of one version
@@ -184,19 +208,17 @@ class Inflow:
     started_at: float
     changed_at: float
     first_seen_at: float  # of the version's oldest entry
-    is_divided: bool  # whether other nodes can share the merge
 
     def is_burst(self, now: float) -> bool:
         """Return whether the next round should wait for further uploads.
 
         Each large round writes the whole bank, and the next one evicts much of it again.
         """
-        max_seconds = _MAX_DIVIDED_BATCH_SECONDS if self.is_divided else _MAX_BATCH_SECONDS
         seconds = max(now - self.started_at, _MIN_CANCELLED_ROUND_SECONDS)
         return (
             self.byte_count > _FLOOD_BYTES_PER_SECOND * seconds
             and now < self.changed_at + _MAX_QUIET_SECONDS
-            and now < self.first_seen_at + max_seconds
+            and now < self.first_seen_at + _MAX_BATCH_SECONDS
         )
 
     def should_cancel_round(self, now: float) -> bool:

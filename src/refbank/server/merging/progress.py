@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from refbank.banks.subtasks import DraftProgress
 from refbank.lateness import GRACE_SECONDS, Deadline
 from refbank.protocol.ledger import MergeProgress
-from refbank.server.merging.decisions import should_raise_priority
+from refbank.server.merging.decisions import compute_required_share, is_deadline_at_risk
 from refbank.server.workers.cpu_usage import CpuSample
 
 # The fraction at which each step starts.
@@ -29,6 +29,9 @@ _SPEED_WINDOW_SECONDS = 5.0
 _SAMPLE_LIFETIME_SECONDS = 2.0  # A running call is sampled each second.
 # Raising the priority restarts the call, so a short lack of CPU time must not do it to a long one.
 _MAX_DISCARDED_PER_STARVED_SECOND = 4.0
+# A merge that is this slow after scoring has yielded for this long is starved by other programs.
+_YIELD_SECONDS, _MIN_YIELDED_SPEED = 5.0, 0.3
+_MIN_COMPUTING_SECONDS = 0.5  # of a sample
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +50,8 @@ class MergeTracker:
         self._deadline = Deadline(self._step_started_at)
         self._blocking_deadline = Deadline(self._step_started_at)  # Waits for a core count as work.
         self._starved_at = -math.inf  # of the last sample, if that was starved
+        self._computed_at = -math.inf  # of the last sample with much work
+        self._at_risk_since = math.inf
         self.is_urgent = False
         self._speed = 1.0  # the recent share of the CPU time that its worker asks for
         self._work_seconds = 0.0
@@ -62,6 +67,16 @@ class MergeTracker:
     def is_starved(self) -> bool:
         """Whether its worker is waiting for cores. Between calls, something else delays it."""
         return time.monotonic() - self._starved_at < _SAMPLE_LIFETIME_SECONDS
+
+    @property
+    def is_computing(self) -> bool:
+        """Whether its worker uses or awaits cores, so that it gains if scoring yields."""
+        return time.monotonic() - self._computed_at < _SAMPLE_LIFETIME_SECONDS
+
+    @property
+    def is_at_risk(self) -> bool:
+        """Whether a lack of CPU time has endangered its deadline. That lasts until its end."""
+        return math.isfinite(self._at_risk_since)
 
     def log_step(self, step: str, **details: int) -> None:
         now = time.monotonic()
@@ -116,7 +131,9 @@ class MergeTracker:
         )
 
     def record_sample(self, sample: CpuSample) -> None:
-        self._work_seconds += sample.work_seconds
+        self._work_seconds += sample.unshared_work_seconds
+        if sample.runnable_seconds >= _MIN_COMPUTING_SECONDS:
+            self._computed_at = time.monotonic()
         self._step_work_seconds += sample.work_seconds
         if sample.is_starved:
             self._step_starved_seconds += sample.elapsed_seconds
@@ -129,16 +146,24 @@ class MergeTracker:
         self._deadline.record_progress(seconds, time.monotonic())
         self._blocking_deadline.record_progress(sample.runnable_seconds, time.monotonic())
 
-    def update_urgency(self, age_seconds: float, estimated_seconds: float) -> None:
-        """Once urgent, the merge stays so. `age_seconds` is that of its oldest entry."""
-        remaining_seconds = max(estimated_seconds - self._work_seconds, 0.0)
-        if (
-            not self.is_urgent
-            and self.is_starved
-            and self.is_late
-            and self._step_work_seconds
-            <= _MAX_DISCARDED_PER_STARVED_SECOND * self._step_starved_seconds
-            and should_raise_priority(age_seconds, remaining_seconds, self._speed)
-        ):
-            self.is_urgent = True
-            self.log_step("raised the priority of a late merge")
+    def update_urgency(self, age_seconds: float, estimated_seconds: float) -> float:
+        """Return the share of the node that it needs. `age_seconds` is that of its oldest entry.
+
+        A starved merge first takes time from its node's scoring, which loses no work. If other
+        programs still starve it, it turns urgent, and stays so.
+        """
+        now, remaining_seconds = time.monotonic(), max(estimated_seconds - self._work_seconds, 0.0)
+        if self.is_starved and self.is_late and not self.is_urgent:
+            max_discarded_seconds = _MAX_DISCARDED_PER_STARVED_SECOND * self._step_starved_seconds
+            if not self.is_at_risk:
+                if is_deadline_at_risk(age_seconds, remaining_seconds, self._speed):
+                    self._at_risk_since = now
+                    self.log_step("limited scoring for a late merge")
+            elif (
+                now - self._at_risk_since >= _YIELD_SECONDS
+                and self._speed < _MIN_YIELDED_SPEED
+                and self._step_work_seconds <= max_discarded_seconds
+            ):
+                self.is_urgent = True
+                self.log_step("raised the priority of a late merge")
+        return compute_required_share(age_seconds, remaining_seconds)

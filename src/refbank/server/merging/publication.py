@@ -318,8 +318,7 @@ class Publication:
         slowdown = builder.head.merge_slowdown if builder.head else 1.0
         if estimates and not self._resize.has_changed_rows:  # Only the uploads have an estimate.
             upload_seconds = elapsed_seconds - self._removals.elapsed_seconds
-            estimate = sum(estimates) / self._backlog.compute_speedup(builder.part_type)
-            slowdown = decisions.compute_slowdown(slowdown, upload_seconds, estimate)
+            slowdown = decisions.compute_slowdown(slowdown, upload_seconds, sum(estimates))
         return Head(
             version=draft.version,
             digest=draft.digest,

@@ -9,11 +9,13 @@ import logging
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member, PartType
 from refbank.server.admission.backlog import Backlog
+from refbank.server.admission.backlog_limits import sum_admitted_seconds
 from refbank.server.admission.pending_work import POLL_INTERVAL_SECONDS, PendingWork
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -25,6 +27,7 @@ from refbank.server.merging.decisions import (
     LeaseView,
     LockedRound,
     compute_batch_end,
+    compute_scoring_limit,
     detect_flood,
     should_take_lease,
 )
@@ -55,8 +58,10 @@ class MergeScheduler:
         backlog: Backlog,
         disk: DiskMonitor,
         witness_wait: WitnessWait,
+        limit_scoring: Callable[[float], None],
     ) -> None:
-        self._disk, self._witness_wait = disk, witness_wait
+        """`limit_scoring` sets the share of this node's cores that its scoring may use."""
+        self._disk, self._witness_wait, self._limit_scoring = disk, witness_wait, limit_scoring
         self._services, self._archives, self._backlog = services, archives, backlog
         self._catalog, self._peers = services.coordinator.catalog, services.coordinator.peers
         self._merges = SingleFlight()
@@ -95,22 +100,27 @@ class MergeScheduler:
             return False
         return not is_starved or self._peers.is_slow(holder) or self._idle_cores.has_spare_capacity
 
+    def _update_scoring_limit(self) -> None:
+        required_share, is_at_risk = 0.0, False
+        for name, publication in self._publications.items():
+            work, part_type = self._backlog.pending.get(name), self._catalog.part_types.get(name)
+            tracker = publication.tracker
+            if work and part_type and publication.lease.is_held and tracker.is_computing:
+                seconds = sum_admitted_seconds(self._backlog.estimate_seconds(part_type, work.tail))
+                age_seconds = time.monotonic() - work.first_seen_at
+                required_share += tracker.update_urgency(age_seconds, seconds)
+                is_at_risk |= tracker.is_at_risk
+        self._limit_scoring(compute_scoring_limit(required_share, is_at_risk))
+
     def _update_lateness(self) -> None:
-        now, late_merges = time.monotonic(), {}
+        now = time.monotonic()
         self._idle_cores.update_share()
         for name, work in self._backlog.pending.items():
             is_late = name in self._catalog.part_types and self._is_holder_late(name, work)
             work.late_since = min(work.late_since, now) if is_late else math.inf
-        for name, publication in self._publications.items():
-            if (tracker := publication.tracker).is_late:
-                late_merges[name] = tracker.is_starved
-                own_work, part_type = (
-                    self._backlog.pending.get(name),
-                    self._catalog.part_types.get(name),
-                )
-                if own_work and part_type and publication.lease.is_held:
-                    seconds = sum(self._backlog.estimate_seconds(part_type, own_work.tail))
-                    tracker.update_urgency(now - own_work.first_seen_at, seconds)
+        self._update_scoring_limit()
+        trackers = {name: publication.tracker for name, publication in self._publications.items()}
+        late_merges = {name: t.is_starved for name, t in trackers.items() if t.is_late}
         if late_merges != self.late_merges:
             self.late_merges = late_merges
             self._peers.own_state_changed.notify()
@@ -196,6 +206,8 @@ class MergeScheduler:
 
     def _finish_merge(self, name: str, task: asyncio.Task[None]) -> None:
         self._small_starts.pop(name, None)
+        if not self._publications:  # The next poll may be far off.
+            self._limit_scoring(math.inf)
         if not task.cancelled():
             self._start_queued_merges()
 

@@ -9,6 +9,7 @@ from __future__ import annotations
 
 import functools
 import logging
+import math
 import queue
 import threading
 import time
@@ -30,6 +31,7 @@ from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJo
 # Each slice ends with about 0.1 ms of Python and an exchange of the GIL. A live part may have to
 # wait for a slice of a joining worker, or of a delayed search.
 _OWN_SLICE_SECONDS, _JOINED_SLICE_SECONDS, _DELAYED_SLICE_SECONDS = 0.025, 0.008, 0.003
+_MAX_PAUSE_SECONDS = 0.5  # after one slice
 _MAX_DEPTH = 16  # of searches on one worker's stack
 
 logger = logging.getLogger(__name__)
@@ -78,7 +80,7 @@ class ScoringWorkers:
         self.thread_count, self.leaves_core_free = thread_count, False
         self._lock, self._queue = create_contended_lock(), FairQueue[Job](thread_count)
         self._searches: dict[Batch[Job], _Search] = {}
-        self._is_stopped, self._state = False, _WorkerState()
+        self._is_stopped, self._state, self._max_utilization = False, _WorkerState(), math.inf
         self._idle_count, self._is_waking, self._wakeups = 0, False, queue.SimpleQueue[None]()
         self._threads = [
             threading.Thread(target=self._run_worker, name=f"scoring-{index}", daemon=True)
@@ -103,6 +105,10 @@ class ScoringWorkers:
 
     def get_utilization(self, *, is_ordinary: bool = False) -> float:
         return self._queue.get_utilization(time.monotonic(), is_ordinary=is_ordinary)
+
+    def limit_utilization(self, max_utilization: float) -> None:
+        """Above it, workers pause after each slice. The queue counts the pauses as busy time."""
+        self._max_utilization = max_utilization
 
     def answer_probe(self, key: AccountKey, extension: Extension | None = None) -> ProbeReply:
         with self._lock:
@@ -197,7 +203,10 @@ class ScoringWorkers:
         self, batch: Batch[Job], search: _Search, run_slice: functools.partial[bool]
     ) -> bool:
         seconds, is_finished = self._state.take_seconds(), run_slice()
-        self._state.take_seconds()  # The kernel counts its own, since it serves several searches.
+        # The kernel counts its own time, since it serves several searches.
+        slice_seconds, limit = seconds + self._state.take_seconds(), self._max_utilization
+        if limit < 1 and self.get_utilization() > limit:
+            time.sleep(min(slice_seconds * (1 / limit - 1), _MAX_PAUSE_SECONDS))
         with self._lock:
             now = self._charge_batch(batch, seconds + search.take_kernel_seconds())
             if is_finished:

@@ -19,12 +19,13 @@ _MIN_CORE_COUNT = 0.1
 
 @dataclass(frozen=True)
 class CpuSample:
-    """One interval of a process. The last two times are sums over its threads."""
+    """One interval of a process. Its CPU and queued times are sums over its threads."""
 
     elapsed_seconds: float
     core_count: float
     cpu_seconds: float
     queued_seconds: float  # runnable, but waiting for a core
+    excluded_core_count: float = 0.0
 
     @property
     def used_core_count(self) -> float:
@@ -33,7 +34,13 @@ class CpuSample:
     def exclude_cores(self, core_count: float) -> CpuSample:
         """Return the sample as on a machine without `core_count` cores, which others have used."""
         remaining_count = max(self.core_count - core_count, self.used_core_count, _MIN_CORE_COUNT)
-        return replace(self, core_count=min(remaining_count, self.core_count))
+        count = min(remaining_count, self.core_count)
+        return replace(self, core_count=count, excluded_core_count=self.core_count - count)
+
+    @property
+    def unshared_work_seconds(self) -> float:
+        """Return `work_seconds` on the whole machine, as admission estimates it."""
+        return replace(self, core_count=self.core_count + self.excluded_core_count).work_seconds
 
     @property
     def work_seconds(self) -> float:

@@ -228,7 +228,7 @@ OPERATIONS = {
     "keep_near_copies": Operation(
         "Record that a contribution's listed near copies are normal, and return them.",
         list[reviews.NearCopy],
-        query=audit.ReasonQuery,
+        query=audit.RequiredReasonQuery,
     ),
     "rank_novel_contributions": Operation(
         "List the recent contributions that were farthest from the bank, from a quorum.",

@@ -85,7 +85,8 @@ def test_a_part_is_added_once_and_removed_with_its_reason(
     with pytest.raises(errors.NotFoundError, match="no version yet"):
         admin_client.evaluate_version(name, threshold=1)
     admin_cli.read_text("evaluation-set", "remove", name, PART_ID, "--reason", "mislabelled")
-    assert "has no part_id" in admin_cli.read_error("evaluation-set", "remove", name, PART_ID)
+    command = "evaluation-set", "remove", name, PART_ID, "--reason", "mislabelled"
+    assert "has no part_id" in admin_cli.read_error(*command)
     (entry,) = admin_client.list_audit_entries(name)
     assert (entry.action, entry.reason) == ("evaluation_part_removal", "mislabelled")
     assert admin_client.list_evaluation_parts(name) == []

@@ -259,7 +259,8 @@ def test_a_withdrawal_warns_of_near_copies_until_they_are_kept(
     (copy,) = admin_cli.read_json("review", "copies", name)
     assert (copy["part_type"], copy["vector_id"], copy["removed_vector_id"]) == (name, 500, 501)
     assert copy["contribution_id"] in admin_cli.read_text("review", "copies", name)
-    assert admin_cli.read_json("review", "keep", name, copy["contribution_id"]) == [copy]
+    command = "review", "keep", name, copy["contribution_id"]
+    assert admin_cli.read_json(*command, "--reason", "normal") == [copy]
     assert admin_cli.read_text("review", "copies", name) == "No near copy awaits a review.\n"
     records = admin_cli.read_json("contributions", "list", name, "--sort", "novelty")
     assert [record["receipt"]["station_id"] for record in records] == ["b", "seed", "a"]

@@ -13,6 +13,7 @@ import urllib.request
 from urllib.parse import urlsplit
 
 import numpy as np
+import psutil
 import pytest
 
 from refbank import AsyncClient, Client
@@ -319,12 +320,16 @@ def test_recovery_reads_a_survivor_that_it_knows_as_a_spare(open_cluster):
         kill_nodes(cluster, [1, 2])
 
         recover_cluster(cluster, 3, expected_error="node node-3 has been removed or replaced")
-        report = recover_cluster(cluster, 0, *(f"--lost=node-{index}" for index in (1, 2, 4)))
+        lost_options = [f"--lost=node-{index}" for index in (1, 2, 4)]
+        report = recover_cluster(cluster, 0, *lost_options, "--reason=a fire")
         assert report["versions"] == {"a": 2}
         assert report["node_ids"] == ["node-0", "node-5"]
         cluster.start_node(0)
         publish_vectors(client, 3)
         check_bank(client, [1, 2, 3])
+        (entry,) = client.list_audit_entries(action="recovery", **LIMIT)
+        assert (entry.author, entry.reason) == (f"{psutil.Process().username()}@node-0", "a fire")
+        assert entry.description.endswith("from node_id=node-0, without node-1, node-2, node-4")
 
 
 def test_recovery_reads_a_survivor_that_only_a_newer_catalog_names(open_cluster, tmp_path):

@@ -124,7 +124,7 @@ def test_every_operation_answers_as_described(
     call("add_evaluation_part", body, **door, part_id="A 1", label="good")
     assert call("evaluate_version", **door, baseline_version=1)["baseline"]["version"] == 1
     assert len(call("list_evaluation_parts", **door)) == 1
-    call("remove_evaluation_part", **door, part_id="A 1")
+    call("remove_evaluation_part", **door, part_id="A 1", reason="blurred")
     thresholds, defect = {"threshold": 1, "threshold_cap": 2}, {"defect_id": "crack", **door}
     call("renew_defect_threshold", thresholds, **door, station_id="s1")
     call("register_defect", body, **defect, station_id="s1")
@@ -135,7 +135,7 @@ def test_every_operation_answers_as_described(
     call("add_station_entries", [entry], **door, station_id="s1")
     assert len(call("list_audit_entries", **door, action="override")) == 1
     call("add_cluster_records", call("list_cluster_records"))
-    call("keep_near_copies", **contribution)
+    call("keep_near_copies", **contribution, reason="normal")
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (

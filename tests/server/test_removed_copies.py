@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from refbank import Station
-from refbank.errors import HeldForReviewError, NotFoundError
+from refbank.errors import HeldForReviewError, InvalidInputError, NotFoundError
 from refbank.protocol.ledger import ContributionQuery
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.ledger.ingest_decision import Upload
@@ -97,8 +97,10 @@ def test_earlier_copies_are_listed_until_each_is_removed_or_kept(bank, removal):
     assert 0 < copy.distance < 1
     wait_until(lambda: first_id in bank.describe_problem())
 
-    assert bank.client.keep_near_copies(bank.name, first_id) == [copy]
-    assert bank.client.keep_near_copies(bank.name, first_id) == []
+    with pytest.raises(InvalidInputError, match="reason"):  # The node refuses it.
+        bank.client.keep_near_copies(bank.name, first_id, reason=None)
+    assert bank.client.keep_near_copies(bank.name, first_id, reason="normal") == [copy]
+    assert bank.client.keep_near_copies(bank.name, first_id, reason="normal") == []
     bank.remove_defect(second_id, removal)
     assert list(bank.list_copies()) == [own_id]  # It is another station's than that removal.
     wait_until(lambda: own_id in bank.describe_problem())
@@ -106,7 +108,7 @@ def test_earlier_copies_are_listed_until_each_is_removed_or_kept(bank, removal):
     assert bank.list_copies() == {}
     wait_until(lambda: not bank.describe_problem())
     with pytest.raises(NotFoundError):
-        bank.client.keep_near_copies(bank.name, "0" * 32)
+        bank.client.keep_near_copies(bank.name, "0" * 32, reason="normal")
 
 
 def test_an_earlier_copy_is_found_in_the_bank_when_the_sample_lacks_it(bank):

@@ -13,6 +13,8 @@ from refbank.cli.options import (
     ConfigOption,
     JsonOption,
     PartTypeArgument,
+    ReasonOption,
+    RequiredReasonOption,
     open_client,
 )
 from refbank.cli.output import (
@@ -26,8 +28,6 @@ from refbank.cli.selection import YesOption, confirm_action, print_preview
 from refbank.protocol.channels import Channel, RevertPreview
 
 application = typer.Typer()
-
-ReasonOption = Annotated[str, typer.Option(help="Why; the audit log keeps it.")]
 
 
 class Policy(StrEnum):
@@ -92,7 +92,7 @@ def show_channel(
 def set_policy(
     part_type: PartTypeArgument,
     policy: Annotated[Policy, typer.Argument(help="How stable moves.")],
-    reason: Annotated[str | None, typer.Option(help="Why; the audit log keeps it.")] = None,
+    reason: ReasonOption = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
@@ -109,7 +109,7 @@ def set_policy(
 def promote_version(
     part_type: PartTypeArgument,
     version: Annotated[int, typer.Argument(min=1, help="A version above stable, of any age.")],
-    reason: ReasonOption,
+    reason: RequiredReasonOption,
     override_gate: Annotated[
         bool, typer.Option("--override-gate", help="Also if registered defects would pass on it.")
     ] = False,
@@ -129,7 +129,7 @@ def promote_version(
 def revert_part_type(
     part_type: PartTypeArgument,
     to_version: Annotated[int, typer.Option(min=1, help="The last version to keep.")],
-    reason: ReasonOption,
+    reason: RequiredReasonOption,
     station: Annotated[
         list[str] | None,
         typer.Option(help="Retract only this station's contributions. Repeatable."),

@@ -19,7 +19,7 @@ from refbank.cli.options import (
     ExtractorOption,
     JsonOption,
     PartTypeArgument,
-    ReasonOption,
+    RequiredReasonOption,
     open_client,
 )
 from refbank.cli.output import (
@@ -156,7 +156,7 @@ def list_parts(
 def remove_parts(
     part_type: PartTypeArgument,
     part_ids: Annotated[list[str], typer.Argument(help="IDs from `list`.")],
-    reason: ReasonOption = None,
+    reason: RequiredReasonOption,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:

@@ -19,6 +19,7 @@ from refbank.cli.options import (
     ReasonOption,
 )
 from refbank.cli.output import create_progress, print_fields, print_json
+from refbank.client.calls.base import encode_reason
 from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.member_changes import Addition
 from refbank.deployment.topology import (
@@ -185,6 +186,7 @@ def recover_metadata(
     lost: Annotated[
         list[str] | None, typer.Option(help="ID of a node that will not return. Repeatable.")
     ] = None,
+    reason: ReasonOption = None,
     yes: Annotated[bool, typer.Option("--yes", help="Do not ask for confirmation.")] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -193,12 +195,13 @@ def recover_metadata(
     from refbank.deployment.restored_disks import mark_sibling_disks
 
     node_config = read_node_config(config)
+    encode_reason(reason)  # raises before any change
     if not yes:
         question = "Whatever only the lost disks held is given up. Continue?"
         typer.confirm(question, abort=True, err=True)
     with create_progress() as progress:
         progress.add_task("Collecting blobs and rebuilding the metadata", total=None)
-        report = asyncio.run(recover_cluster(node_config, lost or ()))
+        report = asyncio.run(recover_cluster(node_config, lost or (), reason))
         marked_ids = asyncio.run(mark_sibling_disks(config, node_config))
     if as_json:
         print_json(report)

@@ -14,7 +14,7 @@ from refbank.cli.options import (
     ConfigOption,
     JsonOption,
     PartTypeArgument,
-    ReasonOption,
+    RequiredReasonOption,
     open_client,
 )
 from refbank.cli.output import print_json, print_records
@@ -62,7 +62,7 @@ def list_near_copies(
 def keep_near_copies(
     part_type: PartTypeArgument,
     contribution_id: Annotated[str, typer.Argument(help="ID from `refbank review copies`.")],
-    reason: ReasonOption = None,
+    reason: RequiredReasonOption,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:

@@ -36,6 +36,7 @@ VersionOption = Annotated[
     int | None, typer.Option(min=1, help="Version number.", show_default="the newest")
 ]
 ReasonOption = Annotated[str | None, typer.Option(help="For the audit log.")]
+RequiredReasonOption = Annotated[str, typer.Option(help="For the audit log.")]
 ExtractorOption = Annotated[str | None, typer.Option(help="ID of the feature extractor.")]
 
 

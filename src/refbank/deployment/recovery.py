@@ -16,6 +16,7 @@ from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
+import psutil
 
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
@@ -38,6 +39,7 @@ from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, Entry
 from refbank.server.channels.suspensions import begin_epoch, recover_state
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
+from refbank.server.cluster.audit_records import Attribution, format_subject
 from refbank.server.cluster.backups import decode_backup_state
 from refbank.server.cluster.catalog import (
     CATALOG_FILE_NAME,
@@ -383,8 +385,19 @@ class _Recovery:
                 values[keys.CHANNELS + name] = msgspec.json.encode(state)
         return values
 
+    def _create_audit_values(
+        self, epoch: int, lost_node_ids: Collection[str], reason: str | None
+    ) -> dict[str, bytes]:
+        """The command has no credential, so its author is the machine's account."""
+        node_id = self._config.node_id
+        attribution = Attribution(f"{psutil.Process().username()}@{node_id}", reason)
+        description = f"epoch={epoch} from node_id={node_id}"
+        if lost_node_ids:
+            description += f", without {', '.join(sorted(lost_node_ids))}"
+        return attribution.encode_puts(format_subject("member", node_id), "recovery", description)
+
     async def recover(
-        self, lost_node_ids: Collection[str], locks: contextlib.ExitStack
+        self, lost_node_ids: Collection[str], reason: str | None, locks: contextlib.ExitStack
     ) -> RecoveryReport:
         await self._check_preconditions(lost_node_ids, locks)
         snapshots = await self._collect_snapshots()
@@ -418,6 +431,7 @@ class _Recovery:
             **tails.encode_values(),  # one transaction each, since a tail is ordered by revision
             **{keys.PENDING + name: b"1" for name in pending_names},
             **{k: r.value for k, r in old_records.items() if k.startswith(kept_prefixes)},
+            **self._create_audit_values(epoch, lost_node_ids, reason),
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
             **self._create_channel_values(epoch, {*tails.incomplete_part_types}, old_records),
@@ -457,7 +471,9 @@ class _Recovery:
         )
 
 
-async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) -> RecoveryReport:
+async def recover_cluster(
+    config: NodeConfig, lost_node_ids: Collection[str], reason: str | None = None
+) -> RecoveryReport:
     """Make the stopped node of `config` the source of a new store without `lost_node_ids`."""
     config = apply_assigned_roles(config)
     if not config.member.is_voter:
@@ -481,6 +497,6 @@ async def recover_cluster(config: NodeConfig, lost_node_ids: Collection[str]) ->
     ):
         try:
             recovery = _Recovery(config, catalog, transport, Path(work_directory))
-            return await recovery.recover(lost_node_ids, locks)
+            return await recovery.recover(lost_node_ids, reason, locks)
         finally:
             await transport.close()

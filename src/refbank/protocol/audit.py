@@ -53,6 +53,10 @@ class ReasonQuery(msgspec.Struct, frozen=True):
         (self.reason or "").encode()  # It refuses surrogates, which no request can carry.
 
 
+class RequiredReasonQuery(ReasonQuery, frozen=True):
+    reason: Text
+
+
 class StationAttribution(ReasonQuery, frozen=True, kw_only=True):
     operator: Operator | None = None
 

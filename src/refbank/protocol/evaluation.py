@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Meta
 
 from refbank.errors import InvalidInputError
-from refbank.protocol.audit import ReasonQuery
+from refbank.protocol.audit import RequiredReasonQuery
 from refbank.protocol.messages import Text
 from refbank.protocol.origins import MAX_PART_ID_LENGTH
 from refbank.protocol.records import Label, RecordId
@@ -63,7 +63,7 @@ class EvaluationPartQuery(PatchQuery, frozen=True, kw_only=True):
             raise ValueError(f"defect_class={self.defect_class!r} needs label='defective'")
 
 
-class PartRemovalQuery(ReasonQuery, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class PartRemovalQuery(RequiredReasonQuery, frozen=True, kw_only=True, forbid_unknown_fields=True):
     part_id: PartId
     request_id: RecordId | None = None  # as in ChangeQuery
 

@@ -41,6 +41,7 @@ AuditAction = Literal[
     "promotion",
     "promotion_policy",
     "reactivation",
+    "recovery",
     "rejection",
     "resize",
     "retirement",

@@ -100,7 +100,7 @@ class EvaluationCalls(LedgerCalls):
         part_type: str,
         part_id: str,
         *,
-        reason: str | None = None,
+        reason: str,
         timeout_seconds: float = TIMEOUT,
     ) -> None:
         """Remove a part from the evaluation set. The gate then no longer protects it."""

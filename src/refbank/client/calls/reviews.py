@@ -82,7 +82,7 @@ class ReviewCalls(LedgerCalls):
         part_type: str,
         contribution_id: str,
         *,
-        reason: str | None = None,
+        reason: str,
         timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
     ) -> list[NearCopy]:
         """Record that the contribution's listed near copies are normal, and return them."""

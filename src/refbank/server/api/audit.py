@@ -40,8 +40,10 @@ from refbank.server.quality.cluster_records import AUDIT_COPIES_PATH
 _CREDENTIAL_ACTIONS = ("credential", "enrollment", "revocation")
 
 
-def read_attribution(request: web.Request) -> Attribution:
-    reason = parse_parameters(request.query, ReasonQuery).reason
+def read_attribution(
+    request: web.Request, query_type: type[ReasonQuery] = ReasonQuery
+) -> Attribution:
+    reason = parse_parameters(request.query, query_type).reason
     return Attribution(request[CREDENTIAL_KEY].subject, reason)
 
 

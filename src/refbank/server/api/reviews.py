@@ -8,6 +8,7 @@ from weakref import WeakKeyDictionary
 
 from aiohttp import web
 
+from refbank.protocol.audit import RequiredReasonQuery
 from refbank.protocol.limits import validate_name
 from refbank.protocol.reviews import HeldContribution, NoveltyQuery, Rejection, RejectionRequest
 from refbank.server.api.audit import read_attribution
@@ -89,7 +90,8 @@ class ReviewApi:
 
     async def keep_near_copies(self, request: web.Request) -> web.Response:
         contribution_id, archive = _get_contribution_id(request), await self._open_archive(request)
-        attribution, description = read_attribution(request), f"contribution_id={contribution_id}"
+        attribution = read_attribution(request, RequiredReasonQuery)
+        description = f"contribution_id={contribution_id}"
         copies = await self._node.earlier_copies.keep_copies(archive, contribution_id)
         await self._node.audit_log.record_review(archive, "kept_copies", description, attribution)
         return create_json_response(copies)

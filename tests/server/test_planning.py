@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from refbank.protocol.messages import Member, PartType, PartTypeSettings
+from refbank.replication.residency import estimate_row_bytes
 from refbank.server.scoring.planning import MAX_DISK_OVERCOMMIT, Demand, Host, plan_placement
 from refbank.server.scoring.statistics import compute_demand_seconds
 
@@ -194,3 +195,21 @@ def test_join_under_load_wastes_no_load_when_memory_is_tight(node_count):
         loads += list_replicas(plan) - list_replicas(previous)
     assert plan == previous and set(loads) <= list_replicas(plan)
     assert len(loads) >= 5 and {member.node_id for _, member in loads} == {f"n{node_count}"}
+
+
+def create_wide_demand(name, dimension):
+    part_type = msgspec.structs.replace(create_demand(name).part_type, dimension=dimension)
+    return Demand(part_type, part_type.capacity, 0.0)
+
+
+@pytest.mark.parametrize("dimension", [256, 400, 512, 1536])
+def test_a_bank_counts_with_the_size_that_its_node_will_load(dimension):
+    row_bytes = create_wide_demand("a", dimension).bank_bytes / 2_000_000
+    assert 0.95 < row_bytes / estimate_row_bytes("rows", dimension) <= 1
+
+
+@pytest.mark.parametrize("dimension", [256, 512, 1536])
+def test_the_copies_of_wide_rows_do_not_count_if_the_rows_stay_on_the_disk(dimension):
+    demands = [create_wide_demand(str(index), dimension) for index in range(7)]
+    plan = plan_placement(create_hosts(2, 2.01 * 5 * dimension * 2_000_000), demands)
+    assert [count_replicas(assignment) for assignment in plan.values()] == [2] * 7

@@ -15,12 +15,13 @@ from typing import TypeVar
 from refbank.forks import cached_property
 from refbank.protocol.limits import MAX_PART_TYPE_COUNT
 from refbank.protocol.messages import Member, PartType
+from refbank.replication.residency import BYTES_PER_VALUE, estimate_row_bytes
 from refbank.server.cluster.peers import rank_members
 
 T = TypeVar("T")
 Assignment = dict[Member, tuple[int, ...]]
 
-_RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index
+_RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index, without the copies of wide rows
 _GIL_SECONDS_PER_PART = 0.001  # with TLS; all workers of a node share one interpreter lock
 # Of a node's cores for searches, or of its GIL. A machine holds 100 ms up to about half of its
 # cores. TLS and networking double the searches' share, as does the failure of the other replica.
@@ -83,12 +84,18 @@ class Demand:
         return self.part_type.name
 
     @cached_property
+    def copy_factor(self) -> float:
+        """Return how much the copies of wide rows enlarge a bank. Rows on a disk have none."""
+        dimension = self.part_type.dimension
+        return estimate_row_bytes("rows", dimension) / (BYTES_PER_VALUE["rows"] * dimension)
+
+    @cached_property
     def shard_bytes(self) -> int:
         # Rounded up to a power of two, so that a growing bank seldom moves.
         row_count = min(self.part_type.capacity, 1 << max(self.row_count - 1, 0).bit_length())
         row_count *= self.bank_count
         total_bytes = row_count * self.part_type.dimension * _RESIDENT_BYTES_PER_VALUE
-        return total_bytes // self.part_type.shard_count + 1
+        return round(total_bytes * self.copy_factor) // self.part_type.shard_count + 1
 
     @cached_property
     def at_capacity(self) -> Demand:
@@ -166,6 +173,8 @@ class _Planner:
 
     def _count_free_shards(self, demand: Demand, overcommit: float, member: Member) -> int:
         host, name = self._hosts[member], demand.name
+        if overcommit >= MAX_DISK_OVERCOMMIT:
+            overcommit *= demand.copy_factor
         free_bytes = host.memory_bytes * overcommit - self._used_bytes[member]
         free_bytes -= self._reserved_totals[member] - self._reserved_bytes[member].get(name, 0)
         disk_limit = host.shard_limits.get(name, demand.part_type.shard_count)

@@ -1,8 +1,10 @@
 import asyncio
+import functools
 import os
 import subprocess
 import sys
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -136,8 +138,16 @@ def test_a_worker_that_dies_while_it_asks_its_node_has_exited():
         uvloop.run(run_call())
 
 
-async def test_large_merges_run_together_only_if_they_fit_the_memory(monkeypatch):
-    monkeypatch.setattr("refbank.server.workers.pool.read_total_memory_bytes", lambda: 8 * 10**9)
+@pytest.fixture
+def memory(monkeypatch):
+    sizes = {"total": 8 * 10**9, "available": 8 * 10**9}
+    for kind in sizes:
+        name = f"refbank.server.workers.pool.read_{kind}_memory_bytes"
+        monkeypatch.setattr(name, functools.partial(sizes.get, kind))
+    return sizes
+
+
+async def test_large_merges_run_together_only_if_they_fit_the_memory(memory):
     sizes = {"first": 4e9, "fitting": 2e9, "large": 3e9, "huge": 9e9, "small": 1e8}
     pool = WorkerPool(sizes.get)
 
@@ -154,8 +164,42 @@ async def test_large_merges_run_together_only_if_they_fit_the_memory(monkeypatch
     assert list_startable() == ["first", "small"]
 
 
-async def test_an_idle_worker_gives_up_its_bank_for_a_large_merge(monkeypatch):
-    monkeypatch.setattr("refbank.server.workers.pool.read_total_memory_bytes", lambda: 8 * 10**9)
+def test_the_memory_of_shards_and_other_programs_is_not_given_to_merges(memory):
+    pool = WorkerPool({"first": 3e9, "second": 2e9}.get)
+    pool.supervisors["first"] = SimpleNamespace(is_urgent=False)
+    assert pool.has_memory("second")
+    memory["available"] = 4 * 10**9
+    assert pool.has_memory("first") and not pool.has_memory("second")
+
+
+async def test_merges_that_have_grown_since_their_start_take_turns(memory):
+    sizes = {"first": 1e6, "second": 1e6, "small": 1e6}
+    pool, started, may_end = WorkerPool(sizes.get), asyncio.Queue(), asyncio.Event()
+    for name in "first", "second":
+        assert pool.has_memory(name)
+        pool.supervisors[name] = Mock(is_urgent=False)
+    sizes.update(first=5e9, second=5e9)
+
+    async def block_worker(name):
+        started.put_nowait(name)
+        await may_end.wait()
+
+    def start_call(name):
+        function_name = "refbank.server.workers.channel:ask_node"
+        call = pool.run_function(name, function_name, name, answer_request=block_worker)
+        return asyncio.create_task(call)
+
+    calls = [start_call("first"), start_call("second")]
+    assert await started.get() == "first"
+    await pool.run_function("small", "os:getpid")  # The waiting call holds no slot.
+    assert pool._running_names == {"first"} and pool.has_waiting_part_type
+    may_end.set()
+    await asyncio.gather(*calls)
+    assert [worker.part_type for worker in pool._idle if worker.estimated_bytes > 1e6] == ["second"]
+    await pool.stop_idle_workers(0)
+
+
+async def test_an_idle_worker_gives_up_its_bank_for_a_large_merge(memory):
     pool = WorkerPool({"first": 3e9, "second": 2e9, "large": 5e9}.get)
     await asyncio.gather(*(pool.run_function(name, "os:getpid") for name in ("first", "second")))
     await pool.run_function("second", "os:getpid")

@@ -10,7 +10,7 @@ import signal
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Protocol
@@ -25,7 +25,7 @@ from refbank.server.workers.cpu_usage import CpuSample, CpuSampler
 from refbank.server.workers.priority import NICENESS, IdlePriority, can_leave_idle_priority
 from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile
-from refbank.system.memory import read_total_memory_bytes
+from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
 
 _IDLE_SECONDS = 90.0
 _MAX_STOPPED_SECONDS = 5
@@ -35,6 +35,7 @@ _LONG_CALL_SECONDS = 2.0
 _MEMORY_BYTES_PER_WORKER = 6 * 2**30
 _MAX_MEMORY_SHARE = 0.75  # of the machine's, for all workers that run at once
 _MIN_COUNTED_BYTES = 2**29  # A smaller merge never waits for memory.
+_MEMORY_POLL_SECONDS = 0.1
 _PROBLEM_SECONDS = 900.0  # for which the status lists a worker that ran out of memory
 
 
@@ -59,7 +60,7 @@ def _send_to_worker(stdin: asyncio.StreamWriter, message: bytes) -> None:
         stdin.write(message)
 
 
-@dataclass
+@dataclass(eq=False)
 class _Worker:
     process: asyncio.subprocess.Process
     is_urgent: bool
@@ -77,6 +78,12 @@ class _Worker:
                 with contextlib.suppress(OSError):
                     paths.append(link.readlink())
         return [path for path in paths if path.suffix == AtomicFile.SUFFIX]
+
+    def measure_private_bytes(self) -> int:
+        with contextlib.suppress(psutil.Error):
+            memory = psutil.Process(self.process.pid).memory_info()
+            return int(memory.rss - getattr(memory, "shared", 0))
+        return 0
 
     def kill(self) -> None:
         """Also delete the blob that it is writing, which would stay until the node restarts."""
@@ -163,7 +170,8 @@ class WorkerPool:
         self._slots = asyncio.Semaphore(self._slot_count)
         self._part_type_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._idle: list[_Worker] = []
-        self._running_names: set[str] = set()  # of the part types that have a worker
+        self._busy: list[_Worker] = []
+        self._running_names: set[str] = set()  # of the part types whose call has its memory
         self._started_at: dict[
             int, float
         ] = {}  # of the running calls that are not optional, by process
@@ -176,20 +184,39 @@ class WorkerPool:
     def is_full(self) -> bool:
         return self._slots.locked()
 
-    def _estimate_other_bytes(self, part_type: str) -> int:
-        names = {*self._running_names, *self.supervisors} - {part_type}
+    def _estimate_total_bytes(self, names: Iterable[str]) -> int:
         return sum(size for size in map(self._estimate_bytes, names) if size >= _MIN_COUNTED_BYTES)
+
+    def _measure_budget_bytes(self) -> float:
+        """Return the memory for all workers. The node's shards and other programs reduce it."""
+        held_bytes = sum(worker.measure_private_bytes() for worker in (*self._idle, *self._busy))
+        return min(self._max_bytes, held_bytes + read_available_memory_bytes())
+
+    def _fits_beside(self, part_type: str, names: set[str], is_exclusive: bool) -> bool:
+        if (own_bytes := self._estimate_bytes(part_type)) < _MIN_COUNTED_BYTES:
+            return True
+        if not (other_bytes := self._estimate_total_bytes(names - {part_type})):
+            return True
+        is_exclusive |= any(self.list_problems(""))
+        return not is_exclusive and own_bytes + other_bytes <= self._measure_budget_bytes()
 
     def has_memory(self, part_type: str, *, is_reserved: bool = False) -> bool:
         """Return whether its merge fits beside the running ones.
 
         No large one does if the memory `is_reserved` for another, or has recently run out.
         """
-        if (own_bytes := self._estimate_bytes(part_type)) < _MIN_COUNTED_BYTES:
-            return True
-        other_bytes = self._estimate_other_bytes(part_type)
-        max_bytes = 0 if is_reserved or any(self.list_problems("")) else self._max_bytes
-        return not other_bytes or own_bytes + other_bytes <= max_bytes
+        return self._fits_beside(part_type, {*self._running_names, *self.supervisors}, is_reserved)
+
+    @contextlib.asynccontextmanager
+    async def _reserve_memory(self, part_type: str) -> AsyncIterator[None]:
+        """Merges that started small grow with a burst, so each call waits until it fits."""
+        while not self._fits_beside(part_type, self._running_names, is_exclusive=False):
+            await asyncio.sleep(_MEMORY_POLL_SECONDS)
+        self._running_names.add(part_type)
+        try:
+            yield
+        finally:
+            self._running_names.remove(part_type)
 
     def has_spare_worker(self, part_type: str, is_urgent: bool) -> bool:
         """Return whether to accept a call for another node's merge. Only an urgent one may slow
@@ -201,7 +228,8 @@ class WorkerPool:
 
     @property
     def has_waiting_part_type(self) -> bool:
-        return sum(lock.locked() for lock in self._part_type_locks.values()) > self._slot_count
+        locked_count = sum(lock.locked() for lock in self._part_type_locks.values())
+        return locked_count > min(self._slot_count, len(self._running_names))
 
     def list_problems(self, node_id: str) -> Iterator[Problem]:
         for (part_type, _), failed_at in self._out_of_memory_at.items():
@@ -214,22 +242,21 @@ class WorkerPool:
                     f"{read_total_memory_bytes() / 1e9:.1f} GB; raise it (docs/sizing.md).",
                 )
 
-    def _stop_large_idle_workers(self, free_bytes: float) -> None:
-        for worker in list(self._idle):
-            if worker.estimated_bytes >= _MIN_COUNTED_BYTES and not (
-                worker.part_type in self.supervisors
-                or (free_bytes := free_bytes - worker.estimated_bytes) >= 0
-            ):
-                self._idle.remove(worker)
-                worker.kill()
+    def _stop_large_idle_workers(self) -> None:
+        """Keep those that fit beside the running calls, first the ones of unfinished merges."""
+        if large := [w for w in self._idle if w.estimated_bytes >= _MIN_COUNTED_BYTES]:
+            free_bytes = self._measure_budget_bytes()
+            free_bytes -= self._estimate_total_bytes(self._running_names)
+            for worker in sorted(large, key=lambda w: w.part_type not in self.supervisors):
+                if (free_bytes := free_bytes - worker.estimated_bytes) < 0:
+                    self._idle.remove(worker)
+                    worker.kill()
 
     async def _take_worker(self, part_type: str, is_urgent: bool) -> _Worker:
         self._idle = [worker for worker in self._idle if worker.process.returncode is None]
         if self._idle:
             worker = max(self._idle, key=lambda worker: worker.part_type == part_type)
             self._idle.remove(worker)
-            used_bytes = self._estimate_bytes(part_type) + self._estimate_other_bytes(part_type)
-            self._stop_large_idle_workers(self._max_bytes - used_bytes)
             if worker.is_urgent == is_urgent:
                 return worker
             worker.kill()
@@ -292,7 +319,7 @@ class WorkerPool:
         `answer_request` answers the function's calls of `ask_node`. Another node repeats a call
         that `is_optional` if it is late, so it uses only idle cores, and fails without them.
         """
-        async with self._part_type_locks[part_type], self._slots:
+        async with self._part_type_locks[part_type], self._reserve_memory(part_type), self._slots:
             request = encode_message((function_name, arguments, options))
             supervisor = None if is_optional else self.supervisors.get(part_type)
             call = _Call(request, supervisor, answer_request, is_optional)
@@ -300,8 +327,9 @@ class WorkerPool:
                 is_urgent |= bool(supervisor and supervisor.is_urgent)
                 worker = await self._take_worker(part_type, is_urgent)
                 worker.estimated_bytes = self._estimate_bytes(part_type)
-                self._running_names.add(part_type)
+                self._busy.append(worker)
                 try:
+                    self._stop_large_idle_workers()
                     result = await self._call_worker(worker, call)
                     break
                 except MemoryError as error:
@@ -311,7 +339,7 @@ class WorkerPool:
                     if not worker.needs_restart(supervisor):
                         raise
                 finally:
-                    self._running_names.remove(part_type)
+                    self._busy.remove(worker)
             self._out_of_memory_at.pop((part_type, function_name), None)
             worker.part_type, worker.idle_since = part_type, time.monotonic()
             self._idle.append(worker)

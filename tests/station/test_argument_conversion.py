@@ -54,7 +54,7 @@ def test_numpy_values_are_accepted_as_row_indices_and_floors(line):
 
 @pytest.mark.parametrize("path", ["/v1/verdicts?part_id=%E4%FC", "/v1/verdicts?part_id=A%F6"])
 async def test_service_refuses_a_part_id_in_latin_1(path):
-    async with TestClient(TestServer(create_application([mock.Mock()], "token"))) as client:
+    async with TestClient(TestServer(create_application({"p": mock.Mock()}, "token"))) as client:
         url, headers = URL(path, encoded=True), {"Authorization": "Bearer token"}
         response = await client.get(url, headers=headers)
         assert response.status == 400 and "UTF-8" in await response.text()

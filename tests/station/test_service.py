@@ -367,3 +367,17 @@ def test_a_start_deletes_the_exports_that_a_crash_has_left(service):
         (directory / name).touch()
     with service.run_process():
         assert [path.name for path in directory.glob("export-*")] == ["export-c"]
+
+
+@pytest.mark.parametrize("is_main_deleted", [False, True])
+def test_a_deleted_part_type_stops_no_other_line(service, line, is_main_deleted):
+    other_name = f"{line.part_type}-other"
+    line.client.create_part_type(other_name, dimension=8, capacity=1000)
+    names = [other_name, line.part_type]
+    deleted_name, kept_name = reversed(names) if is_main_deleted else names
+    line.client.delete_part_type(deleted_name)
+    with service.run_process(f'other_part_types = ["{other_name}"]'):
+        assert service.call("/v1/state", part_type=kept_name)["patch_count"] == 0
+        error = service.call("/v1/state", part_type=deleted_name, status=404)
+        assert deleted_name in error["message"]
+        service.call("/v1/state", status=400)  # The remaining part type is no default.

@@ -29,7 +29,7 @@ def station(line):
 async def serve_station(line, station):
     with ThreadPoolExecutor(1) as executor:
         application = create_application(
-            [StationApi(station, line.directory / "s1", executor)], "t"
+            {station.part_type: StationApi(station, line.directory / "s1", executor)}, "t"
         )
         server, headers = test_utils.TestServer(application), {"Authorization": "Bearer t"}
         async with test_utils.TestClient(server, headers=headers) as client:

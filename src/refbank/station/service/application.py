@@ -6,7 +6,7 @@ import hmac
 import logging
 import typing
 import urllib.parse
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 from aiohttp import web
@@ -23,6 +23,7 @@ from refbank.server.api.requests import defer_continue, parse_parameters
 from refbank.station.service.api import OPERATIONS, Operation, StationApi
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+Apis = Mapping[str, StationApi | RefbankError]  # by part type; the error has kept it from opening
 
 HEALTH_PATH = "/health"  # It needs no token, and shows only that the service answers.
 _ENCODER = msgspec.json.Encoder(enc_hook=lambda array: array.tolist())  # NaN becomes null.
@@ -38,20 +39,22 @@ def _check_url_encoding(url: str) -> None:
         raise InvalidInputError(f"the URL {url!r:.200} is not percent-encoded UTF-8") from error
 
 
-def _select_api(apis: Mapping[str, StationApi], part_type: str | None) -> StationApi:
+def _select_api(apis: Apis, part_type: str | None) -> StationApi:
     """With several part types, a default could judge or approve a part on the wrong bank."""
     if part_type is None and len(apis) == 1:
-        return next(iter(apis.values()))
+        part_type = next(iter(apis))
     if part_type is None or part_type not in apis:
         raise InvalidInputError(f"part_type={part_type!r:.80}; expected one of {sorted(apis)}")
-    return apis[part_type]
+    if isinstance(api := apis[part_type], RefbankError):
+        raise type(api)(f"{api}; restart the service to open part_type={part_type!r} again")
+    return api
 
 
 async def _confirm_health(_: web.Request) -> web.Response:
     return web.json_response({})
 
 
-def _create_handler(apis: Mapping[str, StationApi], operation: Operation) -> Handler:
+def _create_handler(apis: Apis, operation: Operation) -> Handler:
     query_type = typing.get_type_hints(operation.handler)["query"]
 
     async def handle_request(request: web.Request) -> web.StreamResponse:
@@ -78,9 +81,7 @@ def _convert_error(request: web.Request, error: Exception) -> RefbankError:
     return RefbankError("internal error; see the service's log")
 
 
-def create_application(apis: Sequence[StationApi], token: str) -> web.Application:
-    """`apis` has one item for each part type."""
-
+def create_application(apis: Apis, token: str) -> web.Application:
     @web.middleware
     async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.match_info.handler is _confirm_health:
@@ -103,9 +104,8 @@ def create_application(apis: Sequence[StationApi], token: str) -> web.Applicatio
 
     application = web.Application(middlewares=[guard_request])
     application.router.add_get(HEALTH_PATH, _confirm_health)
-    by_part_type = {api.station.part_type: api for api in apis}
     for operation in OPERATIONS:
-        handler = _create_handler(by_part_type, operation)
+        handler = _create_handler(apis, operation)
         expect_handler = defer_continue if operation.body == "patches" else None
         application.router.add_route(
             operation.method, operation.path, handler, expect_handler=expect_handler

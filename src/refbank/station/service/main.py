@@ -18,9 +18,9 @@ from aiohttp import web
 
 from refbank.client.sync_client import Client
 from refbank.concurrency import cancel_tasks, run_coroutine
-from refbank.errors import InvalidInputError
+from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, RefbankError
 from refbank.station.service.api import TEMPORARY_PREFIX, StationApi
-from refbank.station.service.application import create_application
+from refbank.station.service.application import Apis, create_application
 from refbank.station.service.config import ServiceConfig, provide_api_token
 from refbank.station.service.log_queue import queue_log_records
 from refbank.station.service.sync_schedule import run_syncs
@@ -47,6 +47,23 @@ def open_station(client: Client, config: ServiceConfig, part_type: str | None = 
     )
 
 
+def _open_stations(
+    stack: contextlib.ExitStack, client: Client, config: ServiceConfig
+) -> tuple[dict[str, Station], dict[str, RefbankError]]:
+    """A part type that the cluster has deleted or refuses must not stop the others' lines."""
+    stations, errors = dict[str, Station](), dict[str, RefbankError]()
+    for name in config.list_state_directories():
+        try:
+            stations[name] = stack.enter_context(open_station(client, config, name))
+        except (NotFoundError, AuthenticationError) as error:
+            errors[name] = error
+    if not stations:
+        raise errors[config.part_type]
+    for name, reason in errors.items():
+        logger.error("the service runs without part_type=%s: %s", name, reason)
+    return stations, errors
+
+
 def _delete_abandoned_exports(state_directory: Path) -> None:
     """Delete what a crash during `GET /v1/calibration` has left, before or after its rename."""
     for pattern in ("calibration.zip", f"*{AtomicFile.SUFFIX}"):
@@ -69,7 +86,7 @@ def _create_ssl_context(config: ServiceConfig) -> ssl.SSLContext | None:
     return context
 
 
-async def _serve_until_stopped(apis: list[StationApi], config: ServiceConfig) -> None:
+async def _serve_until_stopped(apis: Apis, config: ServiceConfig) -> None:
     loop, stop_requested = asyncio.get_running_loop(), asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):  # Windows lacks `add_signal_handler`.
         signal.signal(signal_number, lambda *_: loop.call_soon_threadsafe(stop_requested.set))
@@ -87,7 +104,8 @@ async def _serve_until_stopped(apis: list[StationApi], config: ServiceConfig) ->
                 config.sync_interval_seconds,
             )
         )
-        for api in apis
+        for api in apis.values()
+        if isinstance(api, StationApi)
     ]
     try:
         ssl_context = _create_ssl_context(config)
@@ -107,12 +125,12 @@ def run_service(config: ServiceConfig) -> None:
     with contextlib.ExitStack() as stack:
         stack.enter_context(queue_log_records())
         client = stack.enter_context(Client.from_config(config.client_config))
-        directories = config.list_state_directories()
-        stations = [stack.enter_context(open_station(client, config, name)) for name in directories]
+        stations, errors = _open_stations(stack, client, config)
         executor = stack.enter_context(ThreadPoolExecutor(_INSPECTION_THREAD_COUNT, "inspection"))
-        apis = [StationApi(item, directories[item.part_type], executor) for item in stations]
-        for api in apis:
+        directories, apis = config.list_state_directories(), dict[str, StationApi]()
+        for name, station in stations.items():
+            apis[name] = api = StationApi(station, directories[name], executor)
             _delete_abandoned_exports(api.state_directory)
             stack.callback(api.threads.close)
         gc.freeze()
-        run_coroutine(_serve_until_stopped(apis, config))
+        run_coroutine(_serve_until_stopped({**apis, **errors}, config))

@@ -3,12 +3,15 @@
 import contextlib
 import random
 from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
 import pytest
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.messages import Member
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.protocol.verdicts import (
     COUNTER_COUNT,
@@ -18,10 +21,13 @@ from refbank.protocol.verdicts import (
     FleetVerdict,
     QueryRequest,
     Tally,
+    TallyBatch,
     TrailExtent,
 )
+from refbank.server.cluster.catalog import FEATURE_LEVEL
 from refbank.server.verdicts import answers
 from refbank.server.verdicts.aggregation import aggregate_counts
+from refbank.server.verdicts.counts import VerdictCounter
 from refbank.server.verdicts.jumps import find_jump_problems
 from refbank.server.verdicts.store import HOUR_LIMIT, CountStore, StationHours, get_retained_hours
 from refbank.server.verdicts.table import CountTable, StationTallies
@@ -229,3 +235,26 @@ def test_a_station_is_named_if_the_query_reaches_before_its_records(
             name, msgspec.structs.replace(create_page(name, "a", 0, 0), extent=extent), 2**20
         )
     assert [item.error is not None for item in query.list_stations()] == [has_gap, False]
+
+
+async def test_tallies_that_are_pending_at_a_move_are_confirmed_by_the_new_group(tmp_path):
+    members = [Member(node_id=name, url=f"http://{name}", group=name) for name in ("old", "new")]
+    part_type = SimpleNamespace(group="old")
+    catalog = SimpleNamespace(
+        feature_level=FEATURE_LEVEL,
+        names_by_id={"door": "door"},
+        part_types={"door": part_type},
+        list_group=lambda group: [member for member in members if member.group == group],
+    )
+    peers = Mock(member=members[0], call_peer=AsyncMock(), get_state=lambda _: None)
+    counter = VerdictCounter(SimpleNamespace(catalog=catalog, peers=peers), Mock(), tmp_path)
+    counter.store_tallies = AsyncMock(side_effect=lambda _: setattr(part_type, "group", "new"))
+    batch = TallyBatch(1, tuple(create_item("a-1", HOUR, 1, 9).tallies))
+    arguments = ("door", "a-1", "session"), "a", batch
+    assert counter.add_batch(*arguments) == 0
+    await counter._flush_sessions(counter._pending)  # The move switches during this flush.
+    assert counter.add_batch(*arguments) == 0
+    await counter._flush_sessions(counter._pending)
+    assert counter.add_batch(*arguments) == 1
+    (call,) = peers.call_peer.await_args_list
+    assert call.args[0] == members[1] and call.kwargs["message"][0].tallies == batch.tallies

@@ -14,6 +14,7 @@ import logging
 import sqlite3
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -170,14 +171,24 @@ class VerdictCounter:
     async def store_tallies(self, items: Sequence[StationTallies]) -> None:
         await self.run_store_call(CountStore.add_tallies, items, _get_current_hour())
 
-    def _list_group(self) -> list[Member]:
-        return self._catalog.list_group(self._peers.member.group)
+    def _get_group(self, part_type_id: str) -> str | None:
+        """After a move it is not this node's, whose nodes may then be removed at once."""
+        name = self._catalog.names_by_id.get(part_type_id)
+        return self._catalog.part_types[name].group if name else self._peers.member.group
 
     async def _flush_sessions(self, sessions: Iterable[_Session]) -> None:
         """After a failure the tallies stay pending, since their station may have closed."""
-        batch, group = {key: self._pending[key] for key in sessions}, self._list_group()
-        if not (items := [pending.item for pending in batch.values()]):
-            return
+        batches = defaultdict[str | None, dict[_Session, _Pending]](dict)
+        for session in sessions:
+            batches[self._get_group(session[0])][session] = self._pending[session]
+        flushes = itertools.starmap(self._flush_batch, batches.items())
+        for result in await asyncio.gather(*flushes, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+
+    async def _flush_batch(self, group_name: str | None, batch: dict[_Session, _Pending]) -> None:
+        group = self._catalog.list_group(group_name)
+        items = [pending.item for pending in batch.values()]
 
         async def store_on_member(member: Member) -> None:
             if member == self._peers.member:
@@ -202,9 +213,11 @@ class VerdictCounter:
             group,
             store_on_member,
             lambda succeeded: is_majority(len(succeeded), len(group)),
-            [self._peers.member],
+            {self._peers.member}.intersection(group),
         )
         for session, pending in batch.items():
+            if self._get_group(session[0]) != group_name:  # Its move has switched meanwhile.
+                continue
             self._confirmed[session] = (pending.last_sequence, time.monotonic())
             if self._pending[session] is pending:
                 self._pending_size -= self._pending.pop(session).size
@@ -293,7 +306,7 @@ class VerdictCounter:
                 await self._flush_sessions(key for key in self._pending if key[0] == part_type_id)
         members, name = self._list_live_peers(), self._catalog.names_by_id.get(part_type_id, "")
         if (move := self._catalog.moves.get(name)) and move.source != self._peers.member.group:
-            members += self._list_live_peers(move.source)  # It stores its pending tallies late.
+            members += self._list_live_peers(move.source)  # Its collector may learn of it late.
         for member in members:
             with contextlib.suppress(UnavailableError):
                 await self._fetch_hours(member, part_type_id, hours, _QUERY_WAIT_SECONDS)

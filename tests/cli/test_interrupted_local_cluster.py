@@ -3,9 +3,12 @@
 import itertools
 import os
 import shutil
+import subprocess
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
+import psutil
 import pytest
 
 from refbank.deployment.processes import NodeProcess
@@ -68,3 +71,15 @@ def test_up_down_and_mark_stale_complete_after_an_interruption_at_each_step(cli,
         assert cli.read_json("score", "door", "rows.npy")["distances"] == [0] * 20
     finally:
         cli.run_command("cluster", "down")
+
+
+def test_the_search_for_a_node_reads_only_the_command_lines_of_session_leaders(monkeypatch):
+    process_ids = []
+    monkeypatch.setattr(psutil.Process, "cmdline", lambda p: process_ids.append(p.pid) or [])
+    options = {"args": ["cat"], "stdin": subprocess.PIPE}
+    with (
+        subprocess.Popen(**options, start_new_session=True) as leader,
+        subprocess.Popen(**options, process_group=0) as other,
+    ):
+        NodeProcess(Mock(), Mock()).attach()
+    assert leader.pid in process_ids and other.pid not in process_ids

@@ -118,13 +118,15 @@ class NodeProcess:
         return self._process is not None and not _has_exited(self._process)
 
     def attach(self) -> None:
-        """Find the process if another program started this node."""
-        for process in psutil.process_iter(["cmdline"]):
-            arguments = process.info["cmdline"] or []
-            with contextlib.suppress(OSError):
+        """Find the process if another program started this node, as the leader of a session.
+
+        No other command line is read, since that blocks while its process hangs in the kernel.
+        """
+        for process in psutil.process_iter():
+            with contextlib.suppress(OSError, psutil.Error):
                 if (
-                    arguments[-2:-1] == [_NODE_MODULE]
-                    and os.getpgid(process.pid) == process.pid
+                    os.getsid(process.pid) == process.pid
+                    and (arguments := process.cmdline())[-2:-1] == [_NODE_MODULE]
                     and self.config_path.samefile(arguments[-1])
                 ):
                     self._process = process

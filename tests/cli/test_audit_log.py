@@ -200,13 +200,20 @@ def has_version_and_credentials(directory):
     return index.entries[0].version == 1 and len(index.records) == 2
 
 
+def read_recovered_records(client):
+    """Omit the entry of the recovery itself, which must be the last."""
+    *records, entries = read_records(client)
+    assert entries.pop().action == "recovery"
+    return *records, entries
+
+
 def test_a_recovery_without_the_metadata_store_keeps_the_records(cli, create_rows):
     with LocalCluster("refbank-cluster", 1) as cluster:
         client = cluster.create_client()
         client.create_part_type("door", 16, 1000)
         expected = add_published_and_pending_records(client, create_rows)
         recover_without_sqlite_file(cli, cluster)
-        wait_until(lambda: read_records(client) == expected)
+        wait_until(lambda: read_recovered_records(client) == expected)
         assert client.list_orphans() == []
 
 
@@ -221,7 +228,7 @@ def test_a_returning_node_brings_back_the_records_that_a_recovery_lost(cli, crea
         add_records(client, create_rows, 1)
         expected = read_records(client)
         recover_without_second_disk(cli, cluster)
-        wait_until(lambda: read_records(client) == expected if has_parts(client) else None)
+        wait_until(lambda: has_parts(client) and read_recovered_records(client) == expected)
 
 
 def has_parts(client):

@@ -2,10 +2,13 @@
 
 import asyncio
 import errno
+import math
 import os
 import threading
 import time
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, call
+
+import pytest
 
 from refbank.replication import sharing
 from refbank.replication.sharing import HostLock, HostRegistry, SharingSource
@@ -42,7 +45,7 @@ async def test_blobs_are_copied_between_mounts_after_the_disk_space_check(tmp_pa
     sharing_source = SharingSource(source := AsyncMock(), blobs, registry)
     assert await sharing_source.link_blobs([intact]) == [intact]
     await sharing_source.fetch_blobs([intact, corrupt, "0" * 64])
-    source.fetch_blobs.assert_called_once_with([corrupt, "0" * 64])
+    assert sorted(source.fetch_blobs.call_args_list) == [call(["0" * 64]), call([corrupt])]
     assert [path.name for path in blobs.directory.iterdir() if path.is_file()] == [intact]
     assert blobs.verify(intact)
 
@@ -73,26 +76,56 @@ def test_lock_of_a_stalled_holder_is_taken_over(tmp_path):
     assert not path.exists()
 
 
-async def test_download_without_progress_loses_the_lock(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("digest", "stalled_lock_seconds"),
+    [("0" * 64, 2.0), ("1" * 64, math.inf)],
+    ids=["its blob is taken over", "another blob does not wait"],
+)
+async def test_download_without_progress_blocks_no_other_station(
+    tmp_path, monkeypatch, digest, stalled_lock_seconds
+):
     async def hang_download(_):
         started.set()
         await asyncio.Event().wait()
 
-    monkeypatch.setattr(sharing, "_PROGRESS_TIMEOUT_SECONDS", 0.1, raising=False)
-    monkeypatch.setattr(sharing, "_STALLED_LOCK_SECONDS", 2.0)
+    monkeypatch.setattr(sharing, "_PROGRESS_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(sharing, "_STALLED_LOCK_SECONDS", stalled_lock_seconds)
     source, started = AsyncMock(), asyncio.Event()
     holder = SharingSource(Mock(fetch_blobs=hang_download), *open_store(tmp_path, "a"))
     download = asyncio.create_task(holder.fetch_blobs(["0" * 64]))
     await started.wait()
     async with asyncio.timeout(60):
-        await SharingSource(source, *open_store(tmp_path, "b")).fetch_blobs(["1" * 64])
+        await SharingSource(source, *open_store(tmp_path, "b")).fetch_blobs([digest])
     download.cancel()
-    source.fetch_blobs.assert_called_once_with(["1" * 64])
+    source.fetch_blobs.assert_called_once_with([digest])
+
+
+async def test_stations_download_each_blob_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(sharing, "_STALLED_LOCK_SECONDS", math.inf)
+    monkeypatch.setattr(sharing, "SHARING_TIMEOUT_SECONDS", None)
+    origin, downloaded = BlobStore(tmp_path / "origin"), []
+    digests = [origin.write([bytes(size)]) for size in range(1, 11)]
+
+    async def fetch_all(blobs, registry):
+        async def download(requested):
+            downloaded.extend(requested)
+            for digest in requested:
+                await asyncio.to_thread(blobs.write, [origin.read(digest)])
+
+        await SharingSource(Mock(fetch_blobs=download), blobs, registry).fetch_blobs(digests)
+        assert blobs.find_missing(digests) == []
+
+    stores = [open_store(tmp_path, name) for name in "abc"]
+    await asyncio.gather(*(fetch_all(*store) for store in stores))
+    assert sorted(downloaded) == sorted(digests)
 
 
 async def test_stalled_sharing_directory_blocks_no_download(tmp_path, monkeypatch):
     resumed, results = threading.Event(), []
     monkeypatch.setattr(HostLock, "try_acquire", lambda _: results.append(resumed.wait(60)) or True)
-    source = Mock(fetch_blobs=AsyncMock(side_effect=lambda _: resumed.set()))
-    await SharingSource(source, *open_store(tmp_path, "a")).fetch_blobs(["0" * 64])
-    assert resumed.is_set() and False not in results
+    digests, source = [f"{index:064}" for index in range(200)], AsyncMock()
+    try:  # A timeout for each blob would outlast the stall.
+        await SharingSource(source, *open_store(tmp_path, "a")).fetch_blobs(digests)
+        assert (source.fetch_blobs.call_count, results) == (len(digests), [])
+    finally:
+        resumed.set()

@@ -16,12 +16,14 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import Future
 from pathlib import Path
 
 import msgspec
 import psutil
 from blake3 import blake3
 
+from refbank.concurrency import gather_or_cancel
 from refbank.errors import UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.replication.source import BlobSource
@@ -33,6 +35,7 @@ from refbank.thread_pool import ThreadPool
 
 SHARING_DIRECTORY_VARIABLE = "REFBANK_SHARING_DIRECTORY"
 LOCK_POLL_SECONDS = 0.02
+_CONCURRENT_BLOB_COUNT = 4
 _COPY_BYTES = 2**20
 _LOCK_REFRESH_SECONDS = 1.0
 _STALLED_LOCK_SECONDS = 5.0
@@ -141,24 +144,22 @@ class HostRegistry:
             return [peer for peer in peers if peer.device in (None, self._own.device)]
         return []
 
-    def create_lock(self, key: str, read_progress: Callable[[], object]) -> HostLock:
+    def create_lock(self, digest: str, read_progress: Callable[[], object]) -> HostLock:
         """Replicas on different file systems share no blob, so neither waits for the other."""
-        name = _compute_name(f"{self._prefix}/{self._own.device}/{key}")
+        name = _compute_name(f"{self._prefix}/{self._own.device}/{digest}")
         return HostLock(self._directory / f"{name}.lock", read_progress)
 
 
 class SharingSource:
-    """A BlobSource that asks this PC's other replicas before `source`."""
+    """A BlobSource that asks this PC's other replicas before `source`.
 
-    def __init__(
-        self,
-        source: BlobSource,
-        blobs: BlobStore,
-        registry: HostRegistry,
-        lock_name: str = "download",
-    ) -> None:
+    Each blob has its own lock, so a slow or failing download delays only those who need that blob.
+    """
+
+    def __init__(self, source: BlobSource, blobs: BlobStore, registry: HostRegistry) -> None:
         self._source, self._blobs, self._registry = source, blobs, registry
-        self._lock_name, self._lock_executor = lock_name, ThreadPool(1, "refbank-sharing")
+        self._lock_executor = ThreadPool(1, "refbank-sharing")
+        self._stalled_operation: Future[bool | None] | None = None
 
     def _read_progress(self) -> tuple[int, int]:
         directory = self._blobs.directory
@@ -166,10 +167,17 @@ class SharingSource:
         return directory.stat().st_mtime_ns, partial_bytes
 
     async def _run_lock_operation(self, operation: Callable[[], bool | None]) -> bool | None:
-        """Return None after a timeout. The operation still runs, in the order of the calls."""
-        future = asyncio.wrap_future(self._lock_executor.submit(operation))
-        await asyncio.wait([future], timeout=SHARING_TIMEOUT_SECONDS)
-        return future.result() if future.done() else None
+        """Return None after a timeout, and at once while an operation that timed out still runs.
+
+        Every operation runs, in the order of the calls.
+        """
+        future = self._lock_executor.submit(operation)
+        if self._stalled_operation is None or self._stalled_operation.done():
+            await asyncio.wait([asyncio.wrap_future(future)], timeout=SHARING_TIMEOUT_SECONDS)
+            if future.done():
+                return future.result()
+            self._stalled_operation = future
+        return None
 
     def _link_blob(self, peer: Peer, digest: str) -> bool:
         """Return whether the blob is now present."""
@@ -213,14 +221,21 @@ class SharingSource:
             return await run_at_low_priority(lambda: self._copy_blobs(missing))
         return []
 
-    async def fetch_blobs(self, digests: Iterable[str]) -> None:
-        if not (missing := await self._take_blobs(digests)):
-            return
-        lock = self._registry.create_lock(self._lock_name, self._read_progress)
+    async def _fetch_blob(self, digest: str) -> None:
+        lock = self._registry.create_lock(digest, self._read_progress)
         try:
             while await self._run_lock_operation(lock.try_acquire) is False:
                 await asyncio.sleep(LOCK_POLL_SECONDS)
-            if missing := await self._take_blobs(missing):
-                await self._source.fetch_blobs(missing)
+            if await self._take_blobs([digest]):
+                await self._source.fetch_blobs([digest])
         finally:
             await self._run_lock_operation(lock.release)
+
+    async def fetch_blobs(self, digests: Iterable[str]) -> None:
+        remaining = iter(await self._take_blobs(dict.fromkeys(digests)))
+
+        async def fetch_remaining() -> None:
+            for digest in remaining:
+                await self._fetch_blob(digest)
+
+        await gather_or_cancel(fetch_remaining() for _ in range(_CONCURRENT_BLOB_COUNT))

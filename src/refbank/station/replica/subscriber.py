@@ -81,8 +81,6 @@ class StationSubscriber(Subscriber):
     ) -> None:
         self._sharing = SharingSource(source, blobs, registry)
         super().__init__(directory, blobs, self._sharing)
-        # With a lock of its own, a long download delays no version.
-        self._base_source = SharingSource(source, blobs, registry, lock_name="base download")
         self._codes, self._thread_count = StoredCodes(directory / "codes"), thread_count
         self._max_memory_bytes = max_memory_bytes or math.inf
         self._total_memory_bytes = read_total_memory_bytes()
@@ -250,11 +248,11 @@ class StationSubscriber(Subscriber):
         self._is_fetching_bases = True
         try:
             digests = list_replica_blobs(manifest)
-            await self._check_disk_space(manifest, await self._base_source.link_blobs(digests))
+            await self._check_disk_space(manifest, await self._sharing.link_blobs(digests))
             bases = [layout.base for layout in layouts.values()]
-            await self._base_source.fetch_blobs([d for d in digests if d not in bases])
+            await self._sharing.fetch_blobs([d for d in digests if d not in bases])
             for digest in bases:
-                await self._base_source.fetch_blobs([digest])
+                await self._sharing.fetch_blobs([digest])
             trigger_failpoint("replica-after-bases")
             await run_at_low_priority(release_free_memory)
             await self._reserve_memory(manifest, layouts.values())
@@ -380,4 +378,4 @@ class StationSubscriber(Subscriber):
         if verifies:
             await run_at_low_priority(lambda: list(map(self.blobs.verify, digests)))
         if not _has_own_layouts(current):  # No node has its own deltas, which are soon replaced.
-            await self._base_source.fetch_blobs(digests)
+            await self._sharing.fetch_blobs(digests)

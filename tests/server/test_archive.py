@@ -1,13 +1,18 @@
 """What garbage collection keeps, what repair fetches, and how a node follows the head."""
 
 import msgspec
+import pytest
 
+from refbank.protocol import retention
+from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.messages import PartTypeSettings
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.server.archive import archive
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT
 from refbank.server.archive.store_requests import StoreRequest
 from refbank.server.cluster import keys
 from refbank.server.ingest.orphaned_removals import repeat_removals
+
+from . import conftest
 
 
 async def publish_rows(node, seed):
@@ -26,6 +31,31 @@ async def test_collection_deletes_only_the_shards_of_old_unpinned_versions(nodes
     digests = set(node.blobs.list_digests())
     await node.archive.collect_garbage()
     assert digests - set(node.blobs.list_digests()) == set(manifests[1].list_recomputable_blobs())
+
+
+@pytest.mark.parametrize(
+    ("interval_seconds", "max_count", "kept_count"),
+    [(1, 64, 8), (1, 6, 6), (70, 64, 5), (3600, 64, RETAINED_VERSION_COUNT), (-3600, 6, 6)],
+)
+async def test_collection_keeps_the_deltas_of_recent_versions(
+    nodes, monkeypatch, interval_seconds, max_count, kept_count
+):
+    def encode_with_delta(manifest):
+        delta = node.blobs.write([b"delta %d" % manifest.version])
+        shards = (msgspec.structs.replace(manifest.shards[0], deltas=(delta,)),)
+        created_at = interval_seconds * manifest.version
+        return encode_manifest(
+            msgspec.structs.replace(manifest, shards=shards, created_at=created_at)
+        )
+
+    node = nodes[0]
+    monkeypatch.setattr(conftest, "encode_manifest", encode_with_delta)
+    monkeypatch.setattr(retention, "MAX_RECENT_VERSION_COUNT", max_count)
+    await node.archive.collect_garbage()
+    shards = [(await publish_rows(node, seed)).shards[0] for seed in range(1, 9)]
+    await node.archive.collect_garbage()
+    assert [s for s in shards if s.deltas[0] in node.blobs] == shards[-kept_count:]
+    assert [s for s in shards if s.base in node.blobs] == shards[-RETAINED_VERSION_COUNT:]
 
 
 async def test_lagging_node_keeps_a_blob_that_it_confirmed_for_a_later_head(nodes):

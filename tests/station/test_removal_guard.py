@@ -11,6 +11,7 @@ from refbank.deployment.topology import NodeSpec
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
 from refbank.protocol.messages import PartTypeSettings
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.protocol.withdrawals import RowSelection
 from refbank.replication.removed_row_poller import RemovedRowPoller
@@ -137,6 +138,42 @@ def test_an_unmerged_removal_stops_its_defect_in_every_mode(line, scoring, kind,
             # Its distances are those of the version, whose nearest row is the removed one.
             assert station.inspect_part(line.good_part).distances[1] == 0
         wait_until(lambda: station.inspect_part(line.defect).outcome == "fail")
+
+
+@pytest.mark.parametrize("is_in_plant", [False, True])
+def test_a_replica_that_lags_a_compaction_is_guarded_and_catches_up_without_its_bases(
+    line, monkeypatch, is_in_plant
+):
+    async def fetch_unless_held(source, digests):
+        while is_lagging or new_bases.intersection(digests):
+            await asyncio.sleep(0.05)
+        await fetch_blobs(source, digests)
+
+    def publish_version(row_count):
+        version = line.publish_vectors(line.sample_patches(row_count))
+        new_bases.update({shard.base for shard in line.get_head().shards} - first_bases)
+        return version
+
+    is_lagging, new_bases, fetch_blobs = False, set(), ClientSource.fetch_blobs
+    first_bases = {shard.base for shard in line.get_head().shards}
+    monkeypatch.setattr(ClientSource, "fetch_blobs", fetch_unless_held)
+    client = line.create_plant_client() if is_in_plant else None
+    with line.open_ready_station(scoring="local", client=client) as station:
+        is_lagging = True
+        line.remove_defect()
+        while not new_bases:
+            publish_version(40)
+        for _ in range(RETAINED_VERSION_COUNT):
+            version = publish_version(2)
+        wait_until(lambda: line.is_defect_refused(station))
+        assert station.inspect_part(line.good_part).version == line.version
+        is_lagging = False
+        wait_until(lambda: station.inspect_part(line.good_part).version == version)
+        verdict = station.inspect_part(line.defect)
+        assert (verdict.outcome, verdict.scoring) == ("fail", "local")
+        for patches in line.defect, line.export_bank()[-20:]:
+            expected = line.compute_distances(patches)
+            assert station.inspect_part(patches).distances == pytest.approx(expected, rel=1e-6)
 
 
 def test_the_guard_works_on_shards_of_several_nodes_and_through_a_gateway(line, monkeypatch):

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 from collections.abc import Iterator
 from pathlib import Path
@@ -18,6 +19,7 @@ from refbank.protocol.ledger import (
 )
 from refbank.protocol.manifests import Manifest, decode_manifest
 from refbank.protocol.origins import Origins
+from refbank.protocol.retention import is_recent_version
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.vectors import Vectors
 
@@ -46,6 +48,17 @@ def iterate_chain(blobs: BlobStore, head: Manifest) -> Iterator[Manifest]:
     yield (manifest := head)
     while manifest.previous_digest is not None:
         yield (manifest := read_manifest(blobs, manifest.previous_digest))
+
+
+def list_recent_deltas(blobs: BlobStore, head: Manifest) -> set[str]:
+    """Return the deltas with which a replica can catch up without a compaction's bases."""
+    digests = set[str]()
+    with contextlib.suppress(MissingBlobError):  # Other nodes keep the rest.
+        for depth, manifest in enumerate(iterate_chain(blobs, head)):
+            if not is_recent_version(manifest, head, depth):
+                break
+            digests.update(manifest.list_deltas())
+    return digests
 
 
 def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:

@@ -80,6 +80,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     def next_vector_id(self) -> int:
         return self.vector_count + self.skipped_vector_id_count
 
+    def list_deltas(self) -> list[str]:
+        return [digest for shard in self.shards for digest in shard.deltas]
+
     def list_recomputable_blobs(self) -> list[str]:
         segments = [digest for shard in self.shards for digest in shard.list_blobs()]
         return [self.router, *segments, *self.checkpoint]

@@ -12,13 +12,14 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from refbank.banks.store import PartTypeStore
+from refbank.banks.store import PartTypeStore, list_recent_deltas
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.records import LedgerRecord, list_live_blobs
+from refbank.protocol.retention import RETAINED_VERSION_COUNT as RETAINED_VERSION_COUNT
 from refbank.quorum import compute_majority, is_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
@@ -51,7 +52,6 @@ from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import Digests, decode_digests
 from refbank.system.files import sync_file
 
-RETAINED_VERSION_COUNT = 3
 _FULL_REPAIR_INTERVAL_SECONDS = 60.0
 _FULL_REPAIRS_PER_SECOND = 1.5  # of all nodes together; each costs the voters two transactions
 _MAX_UNPACKED_LAG = 32  # versions; a node that lacks more first looks for packs to copy
@@ -532,6 +532,7 @@ class Archive:
         if head is not None:
             manifest = await self.read_manifest(head.digest)
             referenced.update(self.compaction.list_reserved_blobs(manifest))
+            referenced |= await asyncio.to_thread(list_recent_deltas, self.store.blobs, manifest)
         await asyncio.to_thread(self.store.blobs.delete_duplicates, decode_digests(duplicates))
         # During a restore, no version references the whole history. The rest has the next turn.
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced

@@ -12,8 +12,9 @@ from refbank.protocol.manifests import Manifest, list_replica_blobs
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.part_type_ids import check_not_retired
 from refbank.protocol.replication import HeadQuery, HeadResponse, Source
+from refbank.protocol.retention import RETAINED_VERSION_COUNT, is_recent_version
 from refbank.protocol.signatures import SigningKey
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.distribution_tree import list_sources
 from refbank.server.concurrency import Signal
@@ -99,20 +100,26 @@ class HeadFeed:
 
     async def _is_in_channel(self, archive: Archive, digest: str, channel: ChannelName) -> bool:
         known, offers = self._offers.get((archive.name, channel), {}), dict[str, Manifest]()
-        manifest_digest: str | None
-        manifest_digest = self._catalog.get_channel_pointer(archive.name, channel).blob_digest
-        while manifest_digest and len(offers) < RETAINED_VERSION_COUNT:
+        head_digest = self._catalog.get_channel_pointer(archive.name, channel).blob_digest
+        manifest_digest: str | None = head_digest
+        is_offered = False
+        while manifest_digest and not is_offered:
             manifest = known.get(manifest_digest) or await archive.read_manifest(manifest_digest)
-            offers[manifest_digest] = manifest
-            if digest == manifest.row_changes or digest in list_replica_blobs(manifest):
-                if not offers.keys() <= known.keys():
-                    self._offers[archive.name, channel] = offers
-                return True
-            manifest_digest = manifest.previous_digest
-        return False
+            depth, offers[manifest_digest] = len(offers), manifest
+            digests, manifest_digest = [manifest.blob_digest], manifest.previous_digest
+            if depth < RETAINED_VERSION_COUNT:
+                digests += [manifest.row_changes, *list_replica_blobs(manifest)]
+            elif channel == "latest" and is_recent_version(manifest, offers[head_digest], depth):
+                digests += [manifest.row_changes, *manifest.list_deltas()]
+            else:  # This manifest shows a replica that its version is not recent.
+                manifest_digest = None
+            is_offered = digest in digests
+        if not offers.keys() <= known.keys():
+            self._offers[archive.name, channel] = offers
+        return is_offered
 
     async def check_blob_is_offered(self, archive: Archive, digest: str) -> None:
-        """Raise NotFoundError unless a replica of a retained, committed version needs the blob."""
+        """Raise NotFoundError unless a replica of a recent, committed version needs the blob."""
         signal = self._signals[archive.name]
         count = signal.count
         if await self._is_offered(archive, digest):
@@ -120,6 +127,6 @@ class HeadFeed:
         await signal.wait_after(count, _CATALOG_LAG_SECONDS)
         if not await self._is_offered(archive, digest):
             raise NotFoundError(
-                f"blob {digest} is no manifest or segment of the last {RETAINED_VERSION_COUNT} "
-                f"versions of a channel of part_type={archive.name!r}"
+                f"blob {digest} is no manifest or retained segment of a recent version of a "
+                f"channel of part_type={archive.name!r}"
             )

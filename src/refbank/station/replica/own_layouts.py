@@ -19,14 +19,13 @@ from refbank.banks.shards import DELTA_KIND, write_delta
 from refbank.banks.store import read_manifest
 from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest, ShardLayout
+from refbank.protocol.retention import is_recent_version
 from refbank.protocol.routing import Router
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
 from refbank.search import Cancellation
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
-
-_MAX_CHAIN_LENGTH = 3  # the versions whose blobs the nodes offer
 
 
 async def _fetch_chain(
@@ -37,12 +36,14 @@ async def _fetch_chain(
     An ID names one vector only within a chain: a restore or a recovery assigns it again.
     """
     chain = [head]
-    while (digest := chain[-1].previous_digest) != loaded.digest:
-        if digest is None or len(chain) == _MAX_CHAIN_LENGTH:
-            raise UnavailableError(f"version={head.version} is far from version={loaded.version}")
+    while is_recent_version(chain[-1], head, len(chain) - 1):
+        if (digest := chain[-1].previous_digest) == loaded.digest:
+            return chain
+        if digest is None or chain[-1].version <= loaded.version:
+            break
         await source.fetch_blobs([digest])
         chain.append(await asyncio.to_thread(read_manifest, blobs, digest))
-    return chain
+    raise UnavailableError(f"version={head.version} is far from version={loaded.version}")
 
 
 def _join_ids(id_arrays: Sequence[VectorIds]) -> VectorIds:

@@ -76,6 +76,23 @@ def _compute_changes(
     return ids, removed_ids
 
 
+def _group_deltas(chain: Sequence[Manifest]) -> list[list[str]]:
+    """Return the chain's deltas in groups to fetch at once, by the likelihood of a new row.
+
+    The newest deltas of the head come first. After a compaction they repeat the rows of earlier
+    versions, whose deltas are then assembled without a download.
+    """
+    groups = [
+        [digest for shard in chain[0].shards for digest in shard.deltas[-1:]],
+        [digest for item in chain for shard in item.shards for digest in shard.deltas[-1:]],
+        [digest for item in chain for digest in item.list_deltas()],
+    ]
+    return [
+        [digest for digest in dict.fromkeys(group) if digest not in previous]
+        for previous, group in zip([[], *groups], groups, strict=False)
+    ]
+
+
 async def _collect_rows(
     blobs: BlobStore,
     source: BlobSource,
@@ -96,21 +113,17 @@ async def _collect_rows(
                 is_missing[is_stored] = False
 
     def copy_rows(digest: str) -> None:
-        delta = read_segment(blobs, digest, DELTA_KIND)
-        _, targets, positions = np.intersect1d(ids, delta["added"], return_indices=True)
-        rows[targets], is_missing[targets] = delta["vectors"][positions], False
+        if is_missing.any():
+            delta = read_segment(blobs, digest, DELTA_KIND)
+            _, targets, positions = np.intersect1d(ids, delta["added"], return_indices=True)
+            rows[targets], is_missing[targets] = delta["vectors"][positions], False
 
     await run_at_low_priority(copy_readmitted_rows)
-    deltas = [
-        (age + depth, digest)
-        for age, manifest in enumerate(chain)
-        for shard in manifest.shards
-        for depth, digest in enumerate(reversed(shard.deltas))
-    ]
-    for digest in dict.fromkeys(digest for _, digest in sorted(deltas)):
+    for digests in _group_deltas(chain):
         if is_missing.any():
-            await source.fetch_blobs([digest])
-            await run_at_low_priority(functools.partial(copy_rows, digest))
+            await source.fetch_blobs(digests)
+            for digest in digests:
+                await run_at_low_priority(functools.partial(copy_rows, digest))
     if is_missing.any():
         raise UnavailableError(f"only the bases of version={chain[0].version} hold its new rows")
     return rows

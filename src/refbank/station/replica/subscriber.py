@@ -128,16 +128,15 @@ class StationSubscriber(Subscriber):
         digests = list_replica_blobs(manifest)
         await self._delete_unused_blobs(digests)
         try:
-            missing = await self._sharing.link_blobs(digests)
             new_layouts = self._list_new_layouts(manifest)
             if self.current is not None and new_layouts:
                 bases = {layout.base for layout in new_layouts.values()}
-                await self._check_disk_space(manifest, set(missing) - bases)
+                await self._check_disk_space(manifest, set(digests) - bases)
                 try:
                     return await self._load_row_changes(self.current, manifest)
                 except UnavailableError as error:
                     logger.info("version=%d waits for its bases: %s", manifest.version, error)
-            await self._check_disk_space(manifest, missing)
+            await self._check_disk_space(manifest, digests)
             try:
                 await self._reserve_memory(manifest, new_layouts.values())
                 shards = range(len(manifest.shards))
@@ -178,7 +177,10 @@ class StationSubscriber(Subscriber):
         trigger_failpoint("replica-after-own-deltas")
         return await self.load_layouts(manifest, layouts, 1, extended.values())
 
-    async def _check_disk_space(self, manifest: Manifest, missing_digests: Collection[str]) -> None:
+    async def _check_disk_space(self, manifest: Manifest, digests: Collection[str]) -> None:
+        """First link those of `digests` that other stations have, which reads each of them."""
+        missing_digests = await self._sharing.link_blobs(digests)
+
         def check_space() -> None:
             directory = self.blobs.directory
             partial_bytes = sum(path.stat().st_size for path in directory.glob("*.*"))
@@ -248,7 +250,7 @@ class StationSubscriber(Subscriber):
         self._is_fetching_bases = True
         try:
             digests = list_replica_blobs(manifest)
-            await self._check_disk_space(manifest, await self._sharing.link_blobs(digests))
+            await self._check_disk_space(manifest, digests)
             bases = [layout.base for layout in layouts.values()]
             await self._sharing.fetch_blobs([d for d in digests if d not in bases])
             for digest in bases:

@@ -98,6 +98,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Transfers that resume and stay behind live traffic](distribution-transfers.md)
 - [How stations learn heads and where they fetch](distribution-tree.md)
 - [Codes in memory, rows on disk](replica-rows-on-disk.md)
+- [Replicas of a busy part type](replicas-of-busy-part-types.md)
 - [A replica that cannot load a version](stuck-replicas.md)
 - [Uploads pause for a station's live parts](upload-pacing.md)
 

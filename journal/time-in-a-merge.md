@@ -187,6 +187,7 @@ replica lacks a compaction's bases. Nodes offer only three versions, which here 
 took up to 16 s. A replica that is four versions behind then waits for the bases, as one logged, and a base download
 can lose its blobs. Retention by time, and one fetch for all deltas, are the candidates. Neither was tried, nor was a
 station with a PC of its own, so it is not shown how much of the stall is due to each.
+[A later entry](replicas-of-busy-part-types.md) has the cause and the fix.
 
 Outside a flood, a merge now waits at most 10 s for further uploads. It had waited a second for each 4 MiB, and so,
 by calculation, a minute at 1.5 times this benchmark's rate. That gain was not measured.

@@ -11,8 +11,9 @@ import msgspec
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.channels import VersionPointer
 from refbank.protocol.manifests import Manifest, list_replica_blobs
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.quorum import is_majority
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
+from refbank.server.archive.archive import Archive
 from refbank.server.channels.store import ChannelSnapshot, read_snapshot, write_state
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool

@@ -12,7 +12,7 @@ from pathlib import Path
 from refbank.banks.disk_space import measure_spare_bytes
 from refbank.banks.local_rows import list_stored_manifests
 from refbank.protocol.manifests import list_replica_blobs
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.storage.blobs import BlobStore
 from refbank.storage.partial_blobs import PARTIAL_SUFFIX
 

@@ -16,12 +16,13 @@ from refbank.protocol.channels import VersionPointer
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.manifests import Manifest, decode_manifest, list_replica_blobs
 from refbank.protocol.messages import Member
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.residency import compute_usable_bytes
 from refbank.replication.subscriber import LoadedVersion, Subscriber
 from refbank.replication.threads import run_at_low_priority
 from refbank.search import Residency
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
+from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.peers import Peers, rank_members
 from refbank.server.concurrency import SingleFlight

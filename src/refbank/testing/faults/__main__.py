@@ -14,6 +14,7 @@ import typer
 from refbank.deployment.topology import MetadataKind
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.testing.faults import audit, availability
+from refbank.testing.faults.catalog import list_faults
 from refbank.testing.faults.plant import create_recording_client, run_plant
 from refbank.testing.faults.runner import REPORT_NAME, draw_fault_names, run_faults
 from refbank.testing.faults.sandbox import get_sandbox_prefix
@@ -23,7 +24,12 @@ from refbank.testing.faults.testbed import RunOptions
 from refbank.testing.history import HistoryWriter, Report, Violation
 
 _PRINTED_VIOLATION_COUNT = 5
-_MEASURED_FAULT_NAMES = ("kill_merger", "pause_merger", "kill_etcd_leader", "partition_merger")
+_MEASURED_FAULT_NAMES = (
+    *("kill_merger", "pause_merger", "kill_etcd_leader", "pause_etcd_leader", "kill_all"),
+    *("partition_merger", "drop_packets_one_way", "drop_random_packets"),
+    *("empty_disks", "restore_disks", "corrupt_running_disks", "fill_minority_disks"),
+    *("slow_disks", "cut_minority_power", "jump_clocks"),
+)
 
 FaultsOption = Annotated[
     list[str] | None, typer.Option("--fault", help="Inject these, in order, instead of a draw.")
@@ -119,7 +125,8 @@ def measure_gaps(
     options = RunOptions(
         0, node_count=node_count, is_sandboxed=True, bank_scale=bank_scale, measures_gaps=True
     )
-    names = fault_names or [*_MEASURED_FAULT_NAMES, *list_slow_faults(options)]
+    usable_names = filter(list_faults(options).__contains__, _MEASURED_FAULT_NAMES)
+    names = fault_names or [*usable_names, *list_slow_faults(options)]
     # Each fault gets a new cluster, whose history is as short as that of the others.
     runs = {
         output_directory.absolute() / f"{name}-{seed}": (name, seed)

@@ -20,8 +20,9 @@ from refbank.failpoints import trigger_failpoint, wait_at_failpoint
 from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import Problem
 from refbank.protocol.moves import Move
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.quorum import is_majority
-from refbank.server.archive.archive import RETAINED_VERSION_COUNT, Archive
+from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.entry_copies import MISSING_BLOBS_PATH
 from refbank.server.cluster.coordinator import Coordinator

@@ -19,7 +19,7 @@ from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.records import LedgerRecord, list_live_blobs
-from refbank.protocol.retention import RETAINED_VERSION_COUNT as RETAINED_VERSION_COUNT
+from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.quorum import compute_majority, is_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector

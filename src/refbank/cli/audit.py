@@ -28,8 +28,8 @@ def list_audit_entries(
 ) -> None:
     """List promotions, reviews, removals and administrators' changes, oldest first.
 
-    Automatic promotions are not listed. An approval is recorded before it is applied, so one that
-    then failed is listed too.
+    Automatic promotions are not listed. An approval is recorded before it is
+    applied, so one that then failed is listed too.
     """
     selection = parse_selection(None, since, until)
     with open_client(config) as client:

@@ -160,8 +160,9 @@ def contribute_file(
 ) -> None:
     """Upload normal vectors, such as an existing (N, D) memory bank, in 32 MiB contributions.
 
-    The whole file is checked first. To resume, repeat the command: nothing is counted twice.
-    A .npz member, bfloat16 values and a pipe must fit in memory; other files can have any size.
+    The whole file is checked first. To resume, repeat the command: nothing is
+    counted twice. A .npz member, bfloat16 values and a pipe must fit in memory;
+    other files can have any size.
     """
     array = read_array(file, array_name)
     with open_client(config) as client, create_progress() as progress:

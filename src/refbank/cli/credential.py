@@ -178,8 +178,8 @@ def revoke_credential(
 ) -> None:
     """Revoke a credential for good.
 
-    After a restore or a recovery, an unlisted ID is accepted too: the fourth ~-separated field of
-    the token.
+    After a restore or a recovery, an unlisted ID is accepted too: the fourth
+    ~-separated field of the token.
     """
     with open_client(config) as client:
         credential = client.revoke_credential(credential_id, reason=reason)

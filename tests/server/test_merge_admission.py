@@ -20,7 +20,9 @@ from refbank.server.ledger.tail import Tail
 from refbank.server.merging.scheduler import MergeScheduler
 from refbank.storage.metadata import Record, TransactionResult
 
-PART_TYPE = SimpleNamespace(name="p", dimension=256, capacity=2_000_000)
+PART_TYPE = SimpleNamespace(
+    name="p", part_type_id="p", extractor_id=None, dimension=256, capacity=2_000_000
+)
 EMPTY_BANK, FULL_BANK = MergeContext(PART_TYPE, 0, 8), MergeContext(PART_TYPE, 2_000_000, 8)
 # Sampled seconds of one pair of rows.
 CLUSTERED, DIFFUSE, UNPRUNABLE = 0.1e-9, 0.25e-9, 1e-9

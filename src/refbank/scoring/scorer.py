@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from typing import Protocol, TypeVar
+from typing import Any, Protocol, TypeVar
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.call_options import CallOptions
@@ -27,6 +27,13 @@ class BankScorer(Protocol[Result_co]):
         options: CallOptions,
     ) -> Result_co:
         """Raise UnavailableError unless all shards of a version that `query` accepts answer."""
+
+
+def create_node_query(part_type: PartType, **options: Any) -> ScoreQuery:
+    """Return a node's own query for rows of `part_type`. Other nodes check it like a client's."""
+    return ScoreQuery(
+        extractor_id=part_type.extractor_id, part_type_id=part_type.part_type_id, **options
+    )
 
 
 def check_extractor(part_type: PartType, extractor_id: str | None) -> None:

@@ -13,6 +13,7 @@ from refbank.errors import RefbankError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.messages import Credential, PartType
 from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.scoring.scorer import create_node_query
 from refbank.server.archive.archive import Archive
 from refbank.vectors import Vectors
 
@@ -40,7 +41,11 @@ async def measure_entering_share(
             manifest = await archive.read_manifest(head_digest)
             probes = sample[:PROBE_COUNT]
             result = await score_bank(
-                archive.part_type, ScoreQuery(), probes, None, _SEARCH_OPTIONS
+                archive.part_type,
+                create_node_query(archive.part_type),
+                probes,
+                None,
+                _SEARCH_OPTIONS,
             )
     except (RefbankError, TimeoutError):
         return math.nan

@@ -14,7 +14,8 @@ from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential
-from refbank.protocol.scores import ScoreQuery, ScoreResult
+from refbank.protocol.scores import ScoreResult
+from refbank.scoring.scorer import create_node_query
 from refbank.server.archive.archive import Archive
 from refbank.server.scoring.service import ScoringService
 from refbank.vectors import Distances, VectorIds, Vectors
@@ -68,11 +69,10 @@ class VersionScorer:
         if manifest.row_count == 0:
             distances, vector_ids = np.full(len(patches), np.inf), np.full(len(patches), -1)
             return ScoreResult(manifest.version, manifest.digest, distances, vector_ids)
-        query = ScoreQuery(
+        query = create_node_query(
+            part_type,
             version=manifest.version,
             top_count=top_count,
-            extractor_id=part_type.extractor_id,
-            part_type_id=part_type.part_type_id,
             without_removed_rows=self._without_removed_rows,
         )
         deadline = time.monotonic() + self._retry_seconds

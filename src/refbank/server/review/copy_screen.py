@@ -15,6 +15,7 @@ from refbank.protocol.call_options import CallOptions
 from refbank.protocol.messages import Credential, PartType
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
+from refbank.scoring.scorer import create_node_query
 from refbank.server.archive.archive import Archive
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.ledger.tail import Tail
@@ -100,11 +101,12 @@ class CopyScreen:
     async def _search_bank(self, rows: Vectors) -> VectorIds:
         """Return the IDs of the nearest bank rows, as far as a replica answers."""
         part_type, vector_ids = self._archive.part_type, [np.empty(0, np.int64)]
+        query = create_node_query(part_type)
         with contextlib.suppress(NotFoundError, UnavailableError, TimeoutError):
             async with asyncio.timeout(_SEARCH_TIMEOUT_SECONDS):
                 for start in range(0, len(rows), _SEARCH_ROW_COUNT):
                     part = rows[start : start + _SEARCH_ROW_COUNT]
-                    call = self._score_bank(part_type, ScoreQuery(), part, None, SEARCH_OPTIONS)
+                    call = self._score_bank(part_type, query, part, None, SEARCH_OPTIONS)
                     vector_ids.append((await call).vector_ids)
         return np.concatenate(vector_ids)
 

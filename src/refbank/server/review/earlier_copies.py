@@ -19,7 +19,7 @@ import numpy as np
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Problem
 from refbank.protocol.reviews import NearCopy
-from refbank.protocol.scores import ScoreQuery
+from refbank.scoring.scorer import create_node_query
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
@@ -121,7 +121,7 @@ class EarlierCopies:
 
     async def _search_bank(self, archive: Archive, rows: Vectors, version: int) -> VectorIds:
         """Return the IDs of each row's nearest bank rows."""
-        query, found = ScoreQuery(min_version=version), list[VectorIds]()
+        query, found = create_node_query(archive.part_type, min_version=version), list[VectorIds]()
         with contextlib.suppress(NotFoundError):  # The bank is empty.
             for _ in range(_NEIGHBOR_COUNT if len(rows) else 0):
                 excluded_ids = np.stack(found, axis=1) if found else None

@@ -188,7 +188,7 @@ class ContributionApi:
         if self._resend_delays.is_delayed(upload_key, time.monotonic()):
             raise OverloadedError(
                 f"the upload of row_count={query.row_count} to part_type={archive.name!r} is held "
-                "for review or rejected; an administrator finds held uploads with `refbank review`"
+                "for review or rejected; a reviewer finds held uploads with `refbank review`"
             )
         self._node.backlog.check_admission(
             archive, request[CREDENTIAL_KEY].subject, query.row_count

@@ -96,8 +96,8 @@ def create_review_error(review: HeldContribution) -> ReviewError:
         message = f"{subject} was rejected by {rejection.rejected_by}: {reason}"
         return ContributionRejectedError(message, review.contribution_id, reason)
     message = (
-        f"{subject} is held for review: {review.reason}. It is not acknowledged until an "
-        "administrator approves it with `refbank review approve`"
+        f"{subject} is held for review: {review.reason}. It is not acknowledged until a "
+        "reviewer approves it with `refbank review approve`"
     )
     return HeldForReviewError(message, review.contribution_id, review.reason)
 
@@ -183,7 +183,7 @@ def check_quota(
         raise ReviewQuotaError(
             f"contribution_id={candidate.contribution_id} of part_type={candidate.part_type!r} "
             f"needs a review: {candidate.reason}. It was not stored, because {limit}; send it "
-            "again after an administrator has reviewed the held uploads",
+            "again after a reviewer has decided on the held uploads",
             candidate.contribution_id,
             candidate.reason,
         )

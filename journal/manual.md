@@ -30,3 +30,22 @@ newcomer could not tell the invariants from them. The pages now have 4,000 words
 formats and the module that has the rest. The facts that stood nowhere else moved into seven modules and three journal entries.
 
 The proofs are unchanged, since every margin in them is needed, and the recovery procedures keep every step.
+
+## Shorter guides and reference
+
+The 20 pages for users had 22,500 words, and have about 14,300.
+
+| Option | Result |
+| --- | --- |
+| Shorter sentences with the same content | Not tried. Few sentences were long; the trouble was their exceptions and pronouns |
+| Fewer, merged pages | Not done. Little text was shared between pages, and deployed files link to their names |
+| Keep what the reader does, and move the reference beside the code | Chosen |
+
+Most of the saving came from three tables that repeated the product: the client's methods, the HTTP operations, and the
+problems, alerts and metrics. Their pages fell from 6,500 words to about 2,400, and keep an index of the Python and
+monitoring names. What only a table said moved into the docstring, `openapi.json`, the metric's `HELP` line or the alert's
+`description`. `tests/test_manual.py` compares the index and every command line with the product.
+
+The wrong guess was that tested examples are right. Following the pages on one part type with a real extractor showed that
+the examples left out `--extractor-id`, although one page says to always set it. The tests had the same gap, which hid
+[a bug in the search for near copies](bugs/node-queries-lack-the-part-types-identity.md).

@@ -5,6 +5,8 @@ archive of a published release.
 """
 
 import asyncio
+import base64
+import contextlib
 import json
 import re
 import subprocess
@@ -23,17 +25,23 @@ from refbank.banks.shards import load_shard
 from refbank.banks.store import PartTypeStore
 from refbank.deployment.ports import PortReservations
 from refbank.deployment.topology import NodeSpec
+from refbank.images.extractor import Extractor
 from refbank.protocol.credentials import read_claims
+from refbank.protocol.ledger import Receipt
 from refbank.protocol.messages import Credential
+from refbank.protocol.verdicts import OUTCOMES
 from refbank.replication.row_files import RowFiles
-from refbank.search import search_indexes
+from refbank.search import ExactIndex, prepare_indexes, search_indexes
 from refbank.server.cluster import keys
 from refbank.server.identity.label import read_label
+from refbank.server.verdicts.store import FILE_NAME, HOUR_LIMIT, CountStore
+from refbank.server.verdicts.table import CountTable, merge_tables
+from refbank.simulation.brute_force import compute_nearest_distances
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 
 
 def extract_archive(name, directory):
@@ -48,6 +56,28 @@ def create_overrides(data_directory):
     if (label := read_label(data_directory)) is None:
         return {"data_directory": data_directory}
     return {"data_directory": data_directory, "deployment_id": label.deployment_id}
+
+
+def open_store(data_directory, name):
+    """From release 0.6.0, a part type's directory is NAME@GENERATION-DIGITS."""
+    (directory,) = data_directory.glob(f"part-types/{name}*")
+    return PartTypeStore(directory)
+
+
+def select_stored_fields(actual, stored):
+    """Return `actual` as JSON values, without the fields that later releases have added."""
+    actual = json.loads(msgspec.json.encode(actual))
+    if isinstance(stored, dict):
+        return {name: select_stored_fields(actual[name], value) for name, value in stored.items()}
+    if isinstance(stored, list):
+        return [select_stored_fields(*pair) for pair in zip(actual, stored, strict=True)]
+    return actual
+
+
+def assert_stored_fields(actual, stored):
+    """`actual` may leave out whole items of the dictionary `stored`."""
+    for name, value in actual.items():
+        assert select_stored_fields(value, stored[name]) == stored[name], name
 
 
 @pytest.fixture(params=RELEASES)
@@ -96,7 +126,7 @@ def check_bank(cluster, expected):
 
 
 def test_shards_and_history_load_without_being_recomputed(directory, expected):
-    store = PartTypeStore(directory / "node" / "part-types" / "panel")
+    store = open_store(directory / "node", "panel")
     assert store.history.get_head() == (expected["version"], expected["digest"])
     manifest = store.read_manifest(expected["digest"])
     assert any(layout.deltas for layout in manifest.shards)
@@ -104,7 +134,7 @@ def test_shards_and_history_load_without_being_recomputed(directory, expected):
 
 
 def test_shards_open_with_their_rows_on_disk(directory, expected):
-    store = PartTypeStore(directory / "node" / "part-types" / "panel")
+    store = open_store(directory / "node", "panel")
     patches = np.array(expected["patches"], np.float32)
     for layout in store.read_manifest(expected["digest"]).shards:
         shards = open_shard(RowFiles(store.blobs), layout, None), load_shard(store.blobs, layout)
@@ -166,11 +196,85 @@ def test_withdrawal_known_defect_and_audit_trail_are_kept(stored_cluster, direct
         assert station.inspect_part(door["kept"], timeout_seconds=60).score == 0
 
 
+def check_hood(client, expected):
+    """Check what both a node and its backup keep."""
+    model_id = Extractor(client.download_extractor("hood")).extractor_id
+    assert model_id == client.get_part_type("hood").extractor_id == expected["extractor_id"]
+    records = {
+        "evaluation_parts": client.list_evaluation_parts("hood"),
+        "evaluation": client.evaluate_version("hood").parts,
+        "removals": sorted(client.list_removals("hood"), key=lambda removal: removal.kind),
+        "vectors": client.export_vectors("hood").tolist(),
+    }
+    assert_stored_fields(records, expected)
+    stored_ids = {entry["entry_id"] for entry in expected["audit_entries"]}
+    entries = [entry for entry in client.list_audit_entries() if entry.entry_id in stored_ids]
+    assert_stored_fields({"audit_entries": entries}, expected)
+    channel, stored_channel = client.get_channel("hood"), expected["channel"]
+    assert channel.version < channel.head_version
+    fields = ("version", "digest", "policy", "promoted_by", "reason")
+    assert [getattr(channel, name) for name in fields] == [stored_channel[name] for name in fields]
+    (defect,), (stored_defect,) = client.list_registered_defects("hood"), expected["defects"]
+    fields = ("station_id", "defect_id", "digest", "threshold", "threshold_cap")
+    assert [getattr(defect, name) for name in fields] == [stored_defect[name] for name in fields]
+    receipt = msgspec.convert(expected["station"]["first_receipt"], Receipt)
+    assert_stored_fields({"approvals": client.list_approvals(receipt)}, expected["station"])
+
+
+@pytest.mark.parametrize("directory", RELEASES[5:], indirect=True)
+def test_release_control_and_the_extractor_are_kept(stored_cluster, directory, expected):
+    def open_station(station_id, name):
+        return Station(client, "hood", station_id=station_id, state_directory=directory / name)
+
+    hood, client = expected["hood"], stored_cluster.create_client()
+    image = base64.b64decode(hood["station"]["defective_image"])
+    with stored_cluster:
+        check_hood(client, hood)
+        assert_stored_fields({"channel": client.get_channel("hood")}, hood)
+        with open_station("p1-s3", "hood-station") as station:
+            station.wait_until_ready()
+            assert [verdict.outcome for verdict in station.list_verdicts()] == ["fail", "pass"]
+            verdict = station.inspect_part(image, timeout_seconds=60)
+            assert (verdict.outcome, verdict.version) == ("fail", hood["channel"]["version"])
+            assert verdict.score == pytest.approx(hood["station"]["score"], rel=1e-4)
+            assert_stored_fields({"defect_box": verdict.defect_box}, hood["station"])
+            assert station.sync_contributions() == []
+        with open_station("p1-s4", "new-station") as station:
+            station.wait_until_ready()
+            threshold = station.copy_calibration("p1-s3").threshold
+            assert threshold == pytest.approx(hood["station"]["threshold"])
+
+
+@pytest.mark.parametrize("directory", RELEASES[5:], indirect=True)
+def test_verdict_counts_are_kept(directory, expected):
+    """It reads the file, since a node would delete the counts 90 days after their release."""
+    (stored,) = expected["hood"]["verdict_counts"]
+    (part_type_directory,) = directory.glob("node/part-types/hood*")
+    with contextlib.closing(CountStore(directory / "node" / FILE_NAME)) as store:
+        hours = store.read_blobs(part_type_directory.name, range(HOUR_LIMIT), "details")
+        table = merge_tables(CountTable.decode(blob) for _, blob in hours)
+    assert table.sources[0][::2] == ("p1-s3", stored["site"])
+    assert set(table.versions) == {stored["version"]}
+    outcome_counts = [stored[f"{outcome}_count"] for outcome in OUTCOMES]
+    assert table.counters.sum(axis=0).tolist() == outcome_counts + stored["score_counts"]
+
+
+@pytest.mark.parametrize("directory", RELEASES[5:], indirect=True)
+def test_index_with_anchors_gives_exact_results(directory):
+    with np.load(directory / "anchored-index.npz") as arrays:
+        index, rows = ExactIndex.from_arrays(dict(arrays)), arrays["vectors"]
+    prepare_indexes([index])
+    assert "anchors" in index.get_arrays()
+    patches = rows[:50] + np.random.default_rng(0).normal(0, 2, rows[:50].shape).astype(np.float32)
+    distances, _ = search_indexes([index], patches)
+    np.testing.assert_allclose(distances, compute_nearest_distances(patches, rows), rtol=1e-6)
+
+
 @pytest.mark.parametrize("release", RELEASES)
 def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, request):
     directory = extract_archive(f"{release}-etcd", tmp_path / "fixture")
     expected = json.loads((directory / "expected.json").read_bytes())
-    assert PartTypeStore(directory / "node-0/part-types/panel").history.get_head()[0] == 1
+    assert open_store(directory / "node-0", "panel").history.get_head()[0] == 1
     ports = PortReservations()
     request.addfinalizer(ports.close)
     while not ports.reserve_port(expected["ports"][0]):  # Another test run is using them.
@@ -190,6 +294,10 @@ def test_etcd_cluster_publishes_its_pending_contribution(release, tmp_path, requ
         credentials = msgspec.convert(expected["credentials"], list[Credential])
         assert client.list_credentials() == [read_claims(cluster.admin_token), *credentials]
         assert client.score_patches("panel", expected["vectors"]).distances.tolist() == [0] * 40
+        if records := expected.get("records"):
+            parts, entries = client.list_evaluation_parts("panel"), client.list_audit_entries()
+            assert_stored_fields({"evaluation_parts": parts, "audit_entries": entries}, records)
+            assert client.evaluate_version("panel", threshold=1).parts[0].score == 0
         if held := expected.get("held"):
             receipt = client.approve_contribution("screened", held["contribution_id"])
             client.wait_until_published(receipt)
@@ -205,6 +313,8 @@ def test_backup_is_restored(directory, expected, tmp_path):
         check_bank(cluster, expected)
         if "door" in expected:
             check_door(cluster.create_client(), expected["door"])
+        if "hood" in expected:
+            check_hood(cluster.create_client(), expected["hood"])
 
 
 @pytest.mark.parametrize("file_name", ["catalog", "progress"])

@@ -158,10 +158,12 @@ class Station:
         as a share of its lowest value since `calibrate_threshold`.
         No part passes on a version whose last confirmation as current is unknown or older than
         `max_seconds_since_confirmation`, which should be 60 or more. It is unknown after a reboot,
-        and outside Linux after any restart. By default, an outage never stops a running line.
+        and outside Linux after any restart. By default, an outage never stops a running line; set
+        it where a missed removal costs more than a stop (journal/station-replicas.md).
         The station judges no part until a node has named the current version, since its disk could
         be an old one. With `trust_stored_version`, it judges on its replica if no node answers,
-        unless a verdict has named a newer version.
+        unless a verdict has named a newer version. Set that only if the PC is never restored from
+        an image (journal/station-opening.md).
         `adopt_cluster_id` moves the state to that cluster although it was not restored from the
         state's own. The version floor and the calibration are then deleted.
         `clock` returns Unix seconds; a simulation passes its own.
@@ -264,7 +266,8 @@ class Station:
         shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared. Its rows in the
         bank trace to `part_id`, `operator` and `image_url`, an http or https link to its image.
         With `deduplicate`, a repeated call returns the first one's batch ID, unless that batch has
-        been evicted, withdrawn or quarantined.
+        been evicted, withdrawn or quarantined. It is off because callers may expect a new ID; pass
+        it if you retry the call (journal/bugs/repeated-approval-stored-twice.md).
         Batch IDs increase, and are below 2**53. Raises OverloadedError if patches that await a sync
         fill `disk_budget_bytes`.
         """
@@ -405,7 +408,8 @@ class Station:
         patches of about a fifth of the parts, or covers them far worse than they cover each other.
         Blank parts that would set the threshold, and copies of one or two images, raise it too.
         With `allow_young_bank=True` the call succeeds, and `has_young_bank` is true until the bank
-        has grown; the threshold recovers with it.
+        has grown; the threshold recovers with it. Pass it only for a trial on which no real part
+        depends (journal/bugs/young-bank-calibration.md).
         """
         attribution = create_message(StationAttribution, operator=operator)
         options = create_message(
@@ -547,6 +551,8 @@ class Station:
         With `exact_above_share`, such as 0.7, the score and the distances above that share of the
         threshold are exact. `is_upper_bound` flags the others: they are at most that share, vary
         between calls, and their `vector_ids` need not be the nearest rows.
+        These modes are several times as fast on real features, and off because they omit distances.
+        Use one if the cycle time is short and no full map is needed (journal/station-latency.md).
         For an image, `include_heat_map` lays the distances over it.
         The verdict is stored under `part_id`. While the disk fails or hangs, verdicts wait in
         memory, no part waits over 50 ms for that, and `get_state().audit_error` gives the cause.

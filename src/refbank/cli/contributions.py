@@ -352,7 +352,7 @@ def withdraw_approval(
     if approval is None:
         print(
             "note: the upload does not name its batches, so only this row is withdrawn. A Station "
-            "of release 0.4.0 withdraws the rest of the batch in its next sync.",
+            "withdraws the rest of the batch in its next sync.",
             file=sys.stderr,
         )
     elif approval.identity is None:

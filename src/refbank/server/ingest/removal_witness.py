@@ -73,5 +73,5 @@ class RemovalWitness:
                         read_statement(head), catalog.position[0], random.choice(members)
                     ):
                         self._outdated_names.remove(name)
-                except RefbankError as error:  # as from a node of release 0.4.0
+                except RefbankError as error:  # The name stays outdated, so it is retried.
                     logger.debug("the signed removals of part_type=%r: %s", name, error)

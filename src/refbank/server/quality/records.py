@@ -14,10 +14,8 @@ from refbank.errors import OverloadedError
 from refbank.protocol.messages import Credential
 from refbank.protocol.records import (
     MAX_CHANGE_COUNT,
-    AuditAction,
     LatestRecords,
     LedgerRecord,
-    create_audit_record,
 )
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
@@ -109,15 +107,3 @@ class PartTypeRecords:
         await (await self.open_for_writing(archive, "add records")).add_records(records)
         if any(record.key for record in records):
             await self.rerun_gate(archive.name)
-
-    async def add_audit_entry(
-        self,
-        archive: Archive,
-        action: AuditAction,
-        *,
-        author: str,
-        reason: str | None,
-        description: str,
-    ) -> None:
-        record = create_audit_record(action, author=author, reason=reason, description=description)
-        await self.add_records(archive, [record])

@@ -9,10 +9,12 @@ import random
 import socket
 import sys
 import threading
+import time
 import weakref
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable
 from typing import Any, TypeVar, cast
 
+from refbank.errors import UnavailableError
 from refbank.forks import reset_after_forks
 from refbank.thread_pool import ThreadPool
 
@@ -115,6 +117,20 @@ async def retry_with_backoff(
         except Exception as error:
             delay_seconds = select_delay(error, delay_seconds)
         await asyncio.sleep(delay_seconds * random.uniform(0.5, 1.5))
+
+
+async def retry_while_unavailable(
+    operation: Callable[[], Awaitable[T]], timeout_seconds: float, delay_seconds: float = 0.3
+) -> T:
+    """Repeat `operation` after each UnavailableError that it raises within `timeout_seconds`."""
+    deadline = time.monotonic() + timeout_seconds
+
+    def select_delay(error: Exception, _: float) -> float:
+        if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
+            raise error
+        return delay_seconds
+
+    return await retry_with_backoff(operation, select_delay)
 
 
 def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

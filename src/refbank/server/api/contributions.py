@@ -45,6 +45,7 @@ from refbank.server.api.requests import (
     RESERVATION_KEY,
     convert_received_rows,
     create_json_response,
+    get_contribution_id,
     parse_parameters,
     read_message,
 )
@@ -204,7 +205,7 @@ class ContributionApi:
 
     async def get_contribution(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, WaitQuery)
-        contribution_id = validate_name(request.match_info["contribution_id"], "contribution_id")
+        contribution_id = get_contribution_id(request)
         archive, ingest = await self._open_ledger(request)
         deadline = time.monotonic() + query.wait_seconds
         while query.wait_until is not None and time.monotonic() < deadline:
@@ -247,7 +248,7 @@ class ContributionApi:
     async def retract_contribution(self, request: web.Request) -> web.Response:
         credential = request[CREDENTIAL_KEY]
         retraction = Retraction(
-            contribution_id=validate_name(request.match_info["contribution_id"], "contribution_id"),
+            contribution_id=get_contribution_id(request),
             retracted_by=credential.subject,
             reason=(await read_message(request, RetractionRequest)).reason,
             retracted_at=time.time(),

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.frames import estimate_slack_bytes
-from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES, MAX_JSON_BYTES
+from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES, MAX_JSON_BYTES, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
@@ -122,6 +122,10 @@ async def read_message(
         return msgspec.json.decode(await read_body(request, max_bytes), type=message_type)
     except DECODE_ERRORS as error:
         raise InvalidInputError(f"invalid JSON body: {error}") from error
+
+
+def get_contribution_id(request: web.Request) -> str:
+    return validate_name(request.match_info["contribution_id"], "contribution_id")
 
 
 def parse_parameters(parameters: Mapping[str, str], message_type: type[T]) -> T:

@@ -9,12 +9,12 @@ from weakref import WeakKeyDictionary
 from aiohttp import web
 
 from refbank.protocol.audit import RequiredReasonQuery
-from refbank.protocol.limits import validate_name
 from refbank.protocol.reviews import HeldContribution, NoveltyQuery, Rejection, RejectionRequest
 from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_json_response,
+    get_contribution_id,
     parse_parameters,
     read_message,
 )
@@ -26,10 +26,6 @@ from refbank.server.node import Node
 from refbank.server.review.novelty import NoveltyRanker
 
 _CONCURRENT_APPROVAL_COUNT = 2  # each has its vectors in memory
-
-
-def _get_contribution_id(request: web.Request) -> str:
-    return validate_name(request.match_info["contribution_id"], "contribution_id")
 
 
 class ReviewApi:
@@ -89,7 +85,7 @@ class ReviewApi:
         return create_json_response(await self._node.earlier_copies.list_copies(archive))
 
     async def keep_near_copies(self, request: web.Request) -> web.Response:
-        contribution_id, archive = _get_contribution_id(request), await self._open_archive(request)
+        contribution_id, archive = get_contribution_id(request), await self._open_archive(request)
         attribution = read_attribution(request, RequiredReasonQuery)
         description = f"contribution_id={contribution_id}"
         copies = await self._node.earlier_copies.keep_copies(archive, contribution_id)
@@ -97,7 +93,7 @@ class ReviewApi:
         return create_json_response(copies)
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
-        contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)
+        contribution_id, reviews = get_contribution_id(request), await self._open_reviews(request)
         archive, attribution = await self._open_archive(request), read_attribution(request)
 
         async def record_approval(held: HeldContribution) -> None:
@@ -117,7 +113,7 @@ class ReviewApi:
             reason=(await read_message(request, RejectionRequest)).reason,
             rejected_at=time.time(),
         )
-        contribution_id, reviews = _get_contribution_id(request), await self._open_reviews(request)
+        contribution_id, reviews = get_contribution_id(request), await self._open_reviews(request)
         return create_json_response(await reviews.reject_contribution(contribution_id, rejection))
 
     async def list_receipt_keys(self, _: web.Request) -> web.Response:

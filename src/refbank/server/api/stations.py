@@ -28,6 +28,7 @@ from refbank.server.api.requests import (
     CREDENTIAL_KEY,
     create_array_response,
     create_json_response,
+    get_contribution_id,
     parse_parameters,
     read_message,
 )
@@ -84,10 +85,6 @@ def _authorize_credential(credential: Credential, station_id: str) -> None:
 
 def _get_station_id(request: web.Request) -> str:
     return validate_name(request.match_info["station_id"], "station_id")
-
-
-def _get_contribution_id(request: web.Request) -> str:
-    return validate_name(request.match_info["contribution_id"], "contribution_id")
 
 
 async def _read_report(request: web.Request) -> StationReport:
@@ -182,7 +179,7 @@ class StationApi:
 
     async def list_approvals(self, request: web.Request) -> web.Response:
         _, uploads = await self._open_uploads(request)
-        station_id, approvals = await uploads.list_approvals(_get_contribution_id(request))
+        station_id, approvals = await uploads.list_approvals(get_contribution_id(request))
         authorize_station(request, station_id)
         return create_json_response(approvals)
 
@@ -192,7 +189,7 @@ class StationApi:
         """A station must recognize its removed rows, also if its disk no longer holds them."""
         offset = parse_parameters(request.query, OffsetQuery).offset
         archive, uploads = await self._open_uploads(request)
-        record, blob = await uploads.find_contribution(_get_contribution_id(request))
+        record, blob = await uploads.find_contribution(get_contribution_id(request))
         authorize_station(request, record.receipt.station_id)
         if not (row_indices := select_rows(record)):
             raise NotFoundError(

@@ -11,8 +11,7 @@ import time
 from collections.abc import Awaitable, Callable
 from dataclasses import replace
 
-from refbank.concurrency import retry_with_backoff
-from refbank.errors import UnavailableError
+from refbank.concurrency import retry_while_unavailable
 from refbank.failpoints import trigger_failpoint, wait_at_failpoint
 from refbank.lateness import EXPECTED_BYTES_PER_SECOND
 from refbank.protocol.manifests import Manifest
@@ -33,7 +32,7 @@ from refbank.server.merging.resizing import Resize
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.metadata import TransactionResult
 
-_TRANSACTION_TIMEOUT_SECONDS, _RETRY_DELAY_SECONDS = 30.0, 0.3
+_TRANSACTION_TIMEOUT_SECONDS = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -42,14 +41,7 @@ async def _retry_transaction(
     transact: Callable[[], Awaitable[TransactionResult]],
 ) -> TransactionResult:
     """An election or a slow etcd member must not cost a draft that took minutes."""
-    deadline = time.monotonic() + _TRANSACTION_TIMEOUT_SECONDS
-
-    def select_delay(error: Exception, _: float) -> float:
-        if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
-            raise error
-        return _RETRY_DELAY_SECONDS
-
-    return await retry_with_backoff(transact, select_delay)
+    return await retry_while_unavailable(transact, _TRANSACTION_TIMEOUT_SECONDS)
 
 
 class Publication:

@@ -2,14 +2,13 @@
 
 from __future__ import annotations
 
-import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from refbank.banks.contributions import read_contribution
-from refbank.concurrency import gather_or_cancel, retry_with_backoff
+from refbank.concurrency import gather_or_cancel, retry_while_unavailable
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.manifests import Manifest
@@ -25,7 +24,6 @@ _OPTIONS = CallOptions(
 )
 _REQUEST_PATCH_COUNT = 4096
 _CONCURRENT_REQUEST_COUNT = 4
-_RETRY_DELAY_SECONDS = 0.3
 
 
 class PartScore(NamedTuple):
@@ -75,7 +73,6 @@ class VersionScorer:
             top_count=top_count,
             without_removed_rows=self._without_removed_rows,
         )
-        deadline = time.monotonic() + self._retry_seconds
 
         async def request_scores() -> ScoreResult:
             try:
@@ -86,12 +83,8 @@ class VersionScorer:
                 pass
             return await self._scoring.score_old_version(part_type, query, patches, None, _OPTIONS)
 
-        def select_delay(error: Exception, _: float) -> float:
-            if not isinstance(error, UnavailableError) or time.monotonic() > deadline:
-                raise error
-            return _RETRY_DELAY_SECONDS
-
-        return (await retry_with_backoff(request_scores, select_delay)).finalize(top_count)
+        scores = await retry_while_unavailable(request_scores, self._retry_seconds)
+        return scores.finalize(top_count)
 
     async def compute_distances(self, patches: Vectors) -> tuple[Distances, VectorIds]:
         """Return each patch's distance, rounded as in a verdict, and its nearest row."""

@@ -318,7 +318,9 @@ async def test_registrations_and_the_set_are_refused_beyond_their_limits(plant, 
     await plant.add_part("b", "good", patches)
     with pytest.raises(InvalidInputError, match="3 parts and 192 bytes"):
         await plant.add_part("c", "good", patches)
-    await plant.sets.remove_part(plant.archive, PartRemovalQuery(part_id="a"), "ada")
+    await plant.sets.remove_part(
+        plant.archive, PartRemovalQuery(part_id="a", reason="mislabelled"), "ada"
+    )
     await plant.add_part("c", "good", patches)
     assert len(await RecordSet(plant.archive).read_latest()) == 8
 
@@ -330,7 +332,7 @@ async def test_a_delayed_attempt_undoes_no_later_change(plant, is_published):
     await plant.publish_rows(create_points(0))
     await plant.register_defect("dent", create_points(30))
     addition = EvaluationPartQuery(part_id="a", label="good", request_id="1" * 32)
-    removal = PartRemovalQuery(part_id="a", request_id="2" * 32)
+    removal = PartRemovalQuery(part_id="a", reason="mislabelled", request_id="2" * 32)
     attempts = [
         lambda: sets.add_part(archive, addition, crack, "ada"),
         lambda: sets.remove_part(archive, removal, "ada"),

@@ -12,11 +12,14 @@ from refbank import Client
 from refbank.banks.backup import read_backup_index, write_backup_index
 from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
+from refbank.deployment.old_removals import add_old_removals
 from refbank.errors import NotFoundError
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.withdrawals import RowSelection
+from refbank.server.cluster.catalog import Catalog
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
+from refbank.testing.waiting import wait_until
 
 # Keeps a node from merging while the marker exists.
 SITE_MODULE = """
@@ -168,3 +171,17 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
     with LocalCluster("third", 1) as cluster:
         cli.read_text(*command, "--skip", part_type_id, "-c", cluster.client_config_path)
         assert cluster.create_client().get_manifest("door").row_count == 400
+
+
+def test_an_old_directory_that_only_caches_a_bank_is_reported(cli, client, caplog):
+    cli.read_text("backup", "backup")
+    index, directory = read_backup_index(Path("backup")), Path("old/nodes/node-0/data")
+    wait_until(
+        lambda: getattr(Catalog(directory / "catalog", ()).heads.get("door"), "version", 0) == 2
+    )
+    add_old_removals(index, [directory], ())
+    assert "has the ledger" not in caplog.text
+    blobs = open_blob_store(find_part_type_directory(directory, "door"))
+    blobs.delete(client.get_manifest("door").ledger)
+    add_old_removals(index, [directory], ())
+    assert "no --old-data-directory has the ledger of part_type='door'" in caplog.text

@@ -5,15 +5,16 @@ from __future__ import annotations
 import contextlib
 import logging
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from refbank.banks.backup import BackupEntry, BackupIndex
 from refbank.banks.backup_decisions import select_channel
-from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk
+from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk, read_manifest
 from refbank.errors import ConflictError, InvalidInputError
+from refbank.protocol.channels import ChannelState, Suspension, VersionPointer
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.ledger import Removal
 from refbank.protocol.records import unite_records
@@ -63,9 +64,13 @@ def _exclude_parts(removals: Sequence[Removal], entry: BackupEntry) -> tuple[Rem
     )
 
 
+def _has_part_type(catalog: Catalog, entry: BackupEntry) -> bool:
+    return catalog.names_by_id.get(entry.part_type.part_type_id) == entry.part_type.name
+
+
 def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) -> BackupEntry:
     name, part_type_id = entry.part_type.name, entry.part_type.part_type_id
-    if name not in catalog.part_types or catalog.part_types[name].part_type_id != part_type_id:
+    if not _has_part_type(catalog, entry):
         return entry
     directory = data_directory / PART_TYPES_DIRECTORY_NAME / part_type_id
     removals: list[StoredRemoval] = list(entry.removals)
@@ -78,8 +83,42 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
     if update := catalog.create_update((0, 0)):
         removals += decode_side_tables(update.records, name)
     kept = _exclude_parts(unite_removals(removals), entry)
-    channel = select_channel(entry, filter(None, [catalog.channels.get(name)]))
-    return replace(entry, removals=kept, records=tuple(unite_records(records)), channel=channel)
+    return replace(entry, removals=kept, records=tuple(unite_records(records)))
+
+
+def _continue_channel(entry: BackupEntry, catalogs: Iterable[Catalog]) -> ChannelState:
+    """Take the newest policy and promotion, and suspend `stable` if later defects may be lost.
+
+    Every catalog has the revision of the protected defects, but only a majority has their records.
+    """
+    name, stored = entry.part_type.name, entry.channel
+    states = [c.channels[name] for c in catalogs if _has_part_type(c, entry) and name in c.channels]
+    channel = replace(select_channel(entry, states), gate_revision=stored.gate_revision)
+    revisions = [
+        state.signed_revision
+        for state in (stored, *states)
+        if state.gate_revision > stored.gate_revision or state.suspension
+    ]
+    if channel.policy == "manual" or not any(revisions):
+        return channel
+    stable = channel.stable or VersionPointer(entry.version, entry.digest or "")
+    suspension = Suspension(first_version=0, lost_revision=max(revisions))
+    return replace(channel, stable=stable, suspension=suspension)
+
+
+def _has_ledger(entry: BackupEntry, catalog: Catalog, data_directory: Path) -> bool:
+    """A scoring node, and one of the part type's former group, has its directory as a cache."""
+    name = entry.part_type.name
+    directory = data_directory / PART_TYPES_DIRECTORY_NAME / entry.part_type.part_type_id
+    has_moved_out = name in catalog.moves and not EntryCopies(directory).directory.is_dir()
+    if has_moved_out or not directory.is_dir():
+        return False
+    blobs, head = PartTypeStore(directory).blobs, catalog.heads.get(name)
+    blobs.keeps_corrupt_files = True
+    try:
+        return head is None or not blobs.find_missing([read_manifest(blobs, head.digest).ledger])
+    except MissingBlobError:
+        return False
 
 
 def _read_catalog(index: BackupIndex, data_directory: Path) -> Catalog:
@@ -129,8 +168,8 @@ def add_old_removals(
     for path, catalog in catalogs.items():
         entries = {name: _add_removals(entry, catalog, path) for name, entry in entries.items()}
     for name, entry in entries.items() if catalogs else ():
-        subdirectory = Path(PART_TYPES_DIRECTORY_NAME, entry.part_type.part_type_id)
-        if not any((path / subdirectory).is_dir() for path in catalogs):
+        entries[name] = replace(entry, channel=_continue_channel(entry, catalogs.values()))
+        if not any(_has_ledger(entry, catalog, path) for path, catalog in catalogs.items()):
             logger.warning(
                 "no --old-data-directory has the ledger of part_type=%r; pass one of its storage "
                 "group, or repeat its removals",

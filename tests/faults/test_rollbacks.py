@@ -263,6 +263,8 @@ def test_no_other_claim_stops_publishing(factory):
     assert add_head([first], second, "other") == [first, second]
     assert add_head([first], create_head(5, "c"), None) == [first]
     assert add_head([second], first, None) == [second]
+    protected = sign_head(key, replace(read_statement(first), protection_revision=1))
+    assert add_head([first], protected, None) == add_head([protected], first, None) == [protected]
 
 
 def test_withdrawal_outlives_a_rollback(factory):

@@ -60,12 +60,20 @@ def _is_same_bank(first: SignedHead, second: SignedHead) -> bool:
     return len({(get_cluster_id(h.cluster), h.part_type.part_type_id) for h in heads}) == 1
 
 
+def _lacks_protection(observed: HeadStatement, stored: HeadStatement) -> bool:
+    """Return whether `observed` predates a change to the protection, but has nothing else new."""
+    old, new = ((h.digest, get_head_epoch(h), h.get_pointer("stable")) for h in (stored, observed))
+    return old == new and observed.protection_revision < stored.protection_revision
+
+
 def add_head(
     heads: Sequence[SignedHead], observed: SignedHead, previous_digest: str | None
 ) -> list[SignedHead]:
     """Append `observed` if it is newer. It replaces only a head that it is known to follow."""
     statement = read_statement(observed)
     if statement.version == 0 or (heads and is_behind(observed, heads[-1])):
+        return list(heads)
+    if heads and _lacks_protection(statement, read_statement(heads[-1])):
         return list(heads)
     stable_version = statement.get_pointer("stable").version
     kept = [
@@ -163,7 +171,11 @@ class HeadTracker:
 
     def check_history(self, timeout_seconds: float) -> None:
         """Raise UnavailableError if the cluster has lost a version that the station adopted."""
-        self._update_state(timeout_seconds, needs_check=True)
+        self._update_state(timeout_seconds, needs_check=True, needs_new_head=True)
+
+    def refresh_head(self, timeout_seconds: float) -> None:
+        """Store the evidence of a protection that keeps the last uploads from `stable`."""
+        self._update_state(timeout_seconds, needs_new_head=True)
 
     def _awaits_removals(self) -> bool:
         """Return whether a restore may have lost removals that no version has applied again."""
@@ -292,9 +304,11 @@ class HeadTracker:
                 logger.info("the station's signed head is not checked: %r", error)
                 has_failed = True
 
-    def _fetch_head(self, min_version: int, timeout_seconds: float) -> SignedHead | None:
-        """Return None if the part type is lost."""
-        if (item := self._replica_head) is not None:
+    def _fetch_head(
+        self, min_version: int, timeout_seconds: float, needs_new_head: bool
+    ) -> SignedHead | None:
+        """Return None if the part type is lost. No change of protection ends a replica's poll."""
+        if (item := self._replica_head) is not None and not needs_new_head:
             statement = read_statement(item[1])
             is_own = get_cluster_id(statement.cluster) == get_cluster_id(self._binding.identity)
             is_recent = time.monotonic() - item[0] < _REPLICA_TIMEOUT_SECONDS
@@ -311,12 +325,14 @@ class HeadTracker:
             with contextlib.suppress(OSError):  # An older head is a proof too.
                 write_state_file(self._path, heads)
 
-    def _update_state(self, timeout_seconds: float, *, needs_check: bool = False) -> None:
+    def _update_state(
+        self, timeout_seconds: float, *, needs_check: bool = False, needs_new_head: bool = False
+    ) -> None:
         with self._update_lock:
             self._needs_check |= needs_check
             version, previous_digest = self._adopted
             try:
-                self._record_head(version, previous_digest, timeout_seconds)
+                self._record_head(version, previous_digest, timeout_seconds, needs_new_head)
                 epochs = self._epochs.unchecked
                 self._needs_check |= bool(epochs)
                 with contextlib.suppress(NotFoundError):  # The part type is deleted.
@@ -370,10 +386,14 @@ class HeadTracker:
         self._binding.check_cluster(timeout_seconds)
 
     def _record_head(
-        self, version: int, previous_digest: str | None, timeout_seconds: float
+        self,
+        version: int,
+        previous_digest: str | None,
+        timeout_seconds: float,
+        needs_new_head: bool,
     ) -> None:
         try:
-            head = self._fetch_head(version, timeout_seconds)
+            head = self._fetch_head(version, timeout_seconds, needs_new_head)
         except RefbankError:
             self._is_head_served = False
             raise

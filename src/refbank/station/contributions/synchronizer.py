@@ -44,6 +44,7 @@ from refbank.station.part_type_client import PartTypeClient
 # A sync with less of the hourly budget left selects nothing: a backlog would be rescored for a
 # contribution of a few vectors.
 _MIN_BUDGET_SHARE = 1 / 16
+_REFRESH_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -137,6 +138,9 @@ class Synchronizer:
         if self.last_error is None:
             with self._record_errors():
                 delivery.send_entries()
+        if self.last_error is None and self._new_receipts:
+            with suppress(RefbankError):  # The tracker's thread repeats it.
+                self._heads.refresh_head(min(bank.timeout_seconds, _REFRESH_TIMEOUT_SECONDS))
         self.last_error = self.last_error or delivery.withdrawals.error
         receipts, self._new_receipts = self._new_receipts, []
         return receipts

@@ -1,6 +1,7 @@
 """A line stays on its validated version through outages, restores and recoveries."""
 
 import contextlib
+import math
 import subprocess
 import sys
 
@@ -11,6 +12,7 @@ from refbank.banks.backup import lock_backup
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import ConflictError
 from refbank.protocol.messages import PartTypeSettings
+from refbank.station import head_tracker
 from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
@@ -160,8 +162,7 @@ def test_repeated_decisions_pass_the_gate_and_keep_a_later_policy(clientless_lin
         covering = line.publish_vectors(defect)
         take_snapshot(cluster, tmp_path / "snapshot")
         line.client = cluster.create_client()
-        for label, part in ("good", line.sample_patches(20)), ("defective", defect):
-            line.client.add_evaluation_part(name, part, part_id=label, label=label)
+        protect_defect(line, defect)
         for policy in "auto", "manual", "auto":
             line.client.set_promotion_policy(name, policy)
         run_backup_command(line, cluster, "backup")
@@ -260,8 +261,7 @@ def test_a_station_shows_that_a_restore_has_lost_a_protection(
     if protection == "manual":
         line.client.set_promotion_policy(name, "manual")
     else:
-        for label, part in ("good", line.sample_patches(20)), ("defective", defect):
-            line.client.add_evaluation_part(name, part, part_id=label, label=label)
+        protect_defect(line, defect)
     clusters.sync_station(patches=defect)
 
     clusters.restore_backup("backup")
@@ -275,6 +275,60 @@ def test_a_station_shows_that_a_restore_has_lost_a_protection(
     channel = line.client.set_promotion_policy(name, "auto")
     assert channel.version >= version
     assert not channel.is_suspended
+
+
+def protect_defect(line, defect):
+    for label, part in ("good", line.sample_patches(20)), ("defective", defect):
+        line.client.add_evaluation_part(line.part_type, part, part_id=label, label=label)
+
+
+def test_a_sync_stores_a_protection_that_its_replica_has_not_seen(
+    clientless_line, clusters, monkeypatch
+):
+    line, name, defect = clientless_line, clientless_line.part_type, create_defect(clientless_line)
+    clusters.run_command("backup", "backup")
+    monkeypatch.setattr(head_tracker, "_REPLICA_TIMEOUT_SECONDS", math.inf)
+    with clusters.open_station(scoring="local") as station:
+        station.wait_until_ready(120)
+        heads = station._components._heads
+        wait_until(lambda: heads._replica_head)
+        heads.observe_head = lambda _: None  # The replica's long poll stays open.
+        check_history = heads.check_history
+        heads.check_history = lambda s: (check_history(s), protect_defect(line, defect))
+        station.add_approved_patches(defect)
+        (receipt,) = station.sync_contributions(timeout_seconds=120)
+
+    clusters.restore_backup("backup")
+    (receipt,) = clusters.sync_station()
+    version, channel = line.client.wait_until_published(receipt), line.client.get_channel(name)
+    assert channel.is_suspended and channel.version < version
+
+
+def test_a_restore_suspends_stable_if_an_old_data_directory_has_later_defects(
+    clientless_line, clusters
+):
+    line, name, defect = clientless_line, clientless_line.part_type, create_defect(clientless_line)
+    clusters.run_command("backup", "backup")
+    protect_defect(line, defect)
+    clusters.restore_backup("backup", has_old_disk=True)
+    version, channel = line.publish_vectors(defect), line.client.get_channel(name)
+    assert channel.is_suspended and channel.version < version
+
+
+def test_a_verdict_list_names_the_contributors_that_are_closed_since_a_restore(
+    clientless_line, clusters
+):
+    line, name = clientless_line, clientless_line.part_type
+    clusters.sync_station("s1", line.sample_patches(1, offset=3))
+    old_version = line.get_head().version
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    listing = line.client.list_verdicts(name, version=old_version)
+    assert "s1" in listing.missing_station_ids
+    new_version = line.publish_vectors(line.sample_patches(1))
+    for selection in {"since": listing.restored_at}, {"version": new_version}:
+        listing = line.client.list_verdicts(name, **selection)
+        assert (listing.stations, listing.restored_at) == ([], None)
 
 
 @BOTH_PATHS

@@ -166,3 +166,8 @@ def list_verdicts(
             if item.error is not None:
                 counts = f"{item.verdict_count} listed, {item.reported_count} reported"
                 print(format_value(f"  {item.station_id} ({counts}): {item.error}"))
+        if listing.restored_at is not None:
+            print(
+                "A station that has never contributed, and has been closed since the restore of "
+                f"{format_time(listing.restored_at)}, is not named. Ask it on its PC."
+            )

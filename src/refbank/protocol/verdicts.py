@@ -171,6 +171,7 @@ class QueryProgress(msgspec.Struct, frozen=True, kw_only=True):
     query_id: str
     pages: list[AnswerPage] = []
     stations: list[StationAnswer] | None = None  # with the last pages, once the query has ended
+    restored_at: float | None = None  # as in VerdictListing
 
 
 class CreationQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -185,3 +186,6 @@ class VerdictListing(msgspec.Struct, frozen=True, kw_only=True):
     verdicts: list[FleetVerdict]  # oldest first
     stations: list[StationAnswer]
     missing_station_ids: list[str]  # of those that have an error
+    # The time of a restore that the query reaches beyond. Of the stations that have not reported
+    # since, `stations` has only those that had contributed.
+    restored_at: float | None = None

@@ -102,7 +102,8 @@ class VerdictCalls(LedgerCalls):
             if progress.stations is not None:
                 with contextlib.suppress(RefbankError):  # Otherwise it expires.
                     await self._request("DELETE", path, str, _DELETION_TIMEOUT_SECONDS)
-                return _unite_answers(pages, progress.stations)
+                listing = _unite_answers(pages, progress.stations)
+                return msgspec.structs.replace(listing, restored_at=progress.restored_at)
 
     async def list_verdicts(
         self,

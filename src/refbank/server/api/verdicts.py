@@ -2,16 +2,21 @@
 
 from __future__ import annotations
 
+import asyncio
+import contextlib
+import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
 from aiohttp import web
 
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, RefbankError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import PartType
 from refbank.protocol.verdicts import (
+    HOUR_SECONDS,
     MAX_PAGE_BYTES,
+    RETENTION_HOURS,
     AnswerPage,
     CountQuery,
     CreationQuery,
@@ -32,6 +37,7 @@ from refbank.server.api.stations import authorize_station
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.node import Node
 from refbank.server.verdicts import counts
+from refbank.server.verdicts.answers import Restore
 from refbank.server.verdicts.queries import ANNOUNCEMENTS_PATH, Announcement, get_node_id
 from refbank.server.verdicts.store import CountStore
 from refbank.server.verdicts.table import StationTallies
@@ -87,12 +93,28 @@ class VerdictApi:
             request, lambda part_type: self._counter.count_verdicts(part_type.part_type_id, query)
         )
 
+    async def _find_restore(self, part_type: PartType, query: QueryRequest) -> Restore | None:
+        """Return the cluster's restore, if `query` can select verdicts from before it."""
+        identity = self._node.catalog.identity
+        restored_at = identity.restored_at_ms / 1000 if identity else 0.0
+        if restored_at <= max(query.since or 0.0, time.time() - RETENTION_HOURS * HOUR_SECONDS):
+            return None
+        archive = await self._node.archives.open_archive(part_type.name)
+        history = archive.store.history
+        with contextlib.suppress(RefbankError):  # A list needs no quorum.
+            await archive.catch_up(self._node.catalog.heads.get(part_type.name))
+            digest = query.version and history.get_manifest_digest(query.version)
+            if digest and (await archive.read_manifest(digest)).created_at > restored_at:
+                return None
+        return Restore(restored_at, await asyncio.to_thread(history.list_station_ids))
+
     async def create_verdict_query(self, request: web.Request) -> web.Response:
         async def create_query(part_type: PartType) -> QueryProgress:
             message = await read_message(request, QueryRequest)
             reports = await self._node.station_reports.list_reports(part_type.name)
+            restore = await self._find_restore(part_type, message)
             query_id = await self._queries.create_query(
-                part_type.part_type_id, request_id, message, reports
+                part_type.part_type_id, request_id, message, reports, restore
             )
             return QueryProgress(query_id=query_id)
 

@@ -73,6 +73,14 @@ def _describe_gap(request: QueryRequest, extent: TrailExtent, first_hour: int) -
     return f"it has evicted its verdicts up to {start}, or its PC was replaced then"
 
 
+@dataclass(frozen=True)
+class Restore:
+    """A backup has no counts, so of the earlier stations it names only the contributors."""
+
+    restored_at: float
+    contributor_ids: Iterable[str]
+
+
 @dataclass
 class _Answer:
     page_count: int = 0
@@ -95,6 +103,7 @@ class QueryAnswers:
         station_hours: Mapping[str, StationHours],
         reports: Iterable[ReceivedReport],
         now: float,
+        restore: Restore | None = None,
     ) -> None:
         """A recently active station without a report is awaited, since the collector may be new."""
         self.request, self._reported_counts = request, reported_counts
@@ -112,6 +121,9 @@ class QueryAnswers:
                 station.awaited_count += 1
         for station_id, (_, hour) in station_hours.items():
             stations.setdefault(station_id, _Station(int(hour + 1 >= now // HOUR_SECONDS)))
+        self.restored_at = restore.restored_at if restore else None
+        for station_id in restore.contributor_ids if restore else ():
+            stations.setdefault(station_id, _Station(cause="it has not reported since the restore"))
         self._stations = {k: v for k, v in stations.items() if request.selects_station(k)}
         self._awaited_ids = {k for k, v in self._stations.items() if v.awaited_count}
 

@@ -23,6 +23,7 @@ from refbank.server.concurrency import Signal, start_background_task
 from refbank.server.verdicts.answers import (
     MAX_ANSWER_BYTES,
     QueryAnswers,
+    Restore,
     count_reported_verdicts,
     create_count_query,
 )
@@ -111,6 +112,7 @@ class VerdictQueries:
         token: str,
         request: QueryRequest,
         reports: Sequence[ReceivedReport],
+        restore: Restore | None,
     ) -> str:
         """Return the query's ID. A repeated `token` has no effect."""
         deadline = time.monotonic() + request.timeout_seconds
@@ -127,7 +129,7 @@ class VerdictQueries:
                 raise OverloadedError(
                     f"{_MAX_QUERY_COUNT} verdict queries already run on this node"
                 )
-            answers = QueryAnswers(request, counts, hours, reports, time.time())
+            answers = QueryAnswers(request, counts, hours, reports, time.time(), restore)
             self._queries[query_id] = _Query(part_type_id, answers, deadline)
             self.changed.notify()
         return query_id
@@ -161,7 +163,12 @@ class VerdictQueries:
                 break
         is_last = query.has_ended() and offset + len(pages) >= len(answers.pages)
         stations = answers.list_stations() if is_last else None
-        return {"query_id": query_id, "pages": pages, "stations": stations}
+        return {
+            "query_id": query_id,
+            "pages": pages,
+            "stations": stations,
+            "restored_at": answers.restored_at,
+        }
 
     def delete_query(self, part_type_id: str, query_id: str) -> None:
         with contextlib.suppress(NotFoundError):

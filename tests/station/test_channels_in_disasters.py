@@ -20,8 +20,8 @@ from refbank.testing.waiting import wait_until
 
 from .test_channels import open_calibrated_station, start_manual_line, wait_for_verdict
 from .test_defect_registration import create_defect, wait_for_gate
+from .test_restores import Clusters, import_vectors, recover_snapshot, take_snapshot
 from .test_restores import clusters as clusters
-from .test_restores import import_vectors, recover_snapshot, take_snapshot
 
 BOTH_PATHS = pytest.mark.parametrize("scoring", ["local", "cluster"])
 
@@ -313,6 +313,45 @@ def test_a_restore_suspends_stable_if_an_old_data_directory_has_later_defects(
     clusters.restore_backup("backup", has_old_disk=True)
     version, channel = line.publish_vectors(defect), line.client.get_channel(name)
     assert channel.is_suspended and channel.version < version
+
+
+@pytest.mark.parametrize("is_backed_up", [False, True])
+@pytest.mark.parametrize("protection", ["manual", "defect"])
+def test_resends_are_not_promoted_if_a_protected_part_type_has_lost_all_versions(
+    clientless_line, protection, is_backed_up
+):
+    def protect_part_type():
+        if protection == "manual":
+            line.client.set_promotion_policy(name, "manual")
+        else:
+            protect_defect(line, defect)
+
+    line, name = clientless_line, clientless_line.part_type
+    defect = line.sample_patches(1, offset=3)
+    with contextlib.ExitStack() as stack:
+        clusters = Clusters(line, stack)
+        line.create_part_type()
+        if is_backed_up:
+            protect_part_type()
+        clusters.run_command("backup", "backup")
+        clusters.sync_station(patches=line.sample_patches(1000))
+        if not is_backed_up:
+            protect_part_type()
+        clusters.sync_station(patches=defect)
+
+        clusters.restore_backup("backup")
+        receipts = clusters.sync_station()
+        head_version = max(map(line.client.wait_until_published, receipts))
+        wait_until(lambda: "promotion_lost" in list_problem_kinds(line))
+        if protection == "defect":  # The gate judges against the empty version.
+            if not is_backed_up:
+                protect_part_type()
+            line.client.set_promotion_policy(name, "auto")
+            assert wait_for_gate(line, head_version).block is not None
+        assert line.compute_distances(defect).max() == 0
+        assert line.client.get_manifest(name, line.client.get_channel(name).version).row_count == 0
+        line.client.promote_version(name, head_version, reason="validated", override_gate=True)
+        wait_until(lambda: "promotion_lost" not in list_problem_kinds(line))
 
 
 def test_a_verdict_list_names_the_contributors_that_are_closed_since_a_restore(

@@ -99,6 +99,14 @@ class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         lost_revision = self.suspension.lost_revision if self.suspension else 0
         return max(self.protection_revision, lost_revision) if self.stable else 0
 
+    @property
+    def needs_empty_version(self) -> bool:
+        """Whether a protected part type has lost all of its versions.
+
+        A first version becomes `stable` unchecked, so an empty one must precede the resends.
+        """
+        return self.stable == NO_VERSION and bool(self.presented_version and self.signed_revision)
+
     def list_pointers(self) -> list[VersionPointer]:
         """Return the versions whose blobs the nodes retain."""
         return [pointer for pointer in (self.stable, self.candidate) if pointer and pointer.version]

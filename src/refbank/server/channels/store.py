@@ -108,6 +108,8 @@ async def write_state(
     if requires_head or snapshot.state.stable is None or snapshot.head == NO_VERSION:
         checked_keys.append(keys.HEADS + name)
     puts = {keys.CHANNELS + name: msgspec.json.encode(state)}
+    if state.needs_empty_version:
+        puts[keys.PENDING + name] = b"1"
     if record is not None:
         puts |= encode_record_puts(name, record)
     elif state.gate_revision != snapshot.state.gate_revision:  # A follower must copy the revision.

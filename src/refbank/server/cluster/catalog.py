@@ -311,10 +311,10 @@ class Catalog:
         return 2 if state and (state.policy == "manual" or state.block or is_suspended) else 1
 
     def awaits_first_version(self, name: str) -> bool:
-        """Return whether an upload would enter the version that a suspension lets be promoted."""
+        """Return whether an upload would enter the first `stable` after a disaster."""
         state, head = self.channels.get(name), self.heads.get(name)
         if state is None or state.suspension is None or head is None:
-            return False
+            return state is not None and state.needs_empty_version
         return not state.suspension.awaits_station and head.version < state.suspension.first_version
 
     def get_channel_pointer(self, name: str, channel: ChannelName) -> VersionPointer:

@@ -246,7 +246,11 @@ class _Comparison:
         good_blobs = [blob for part, blob in parts if part.label == "good"]
         good_scores = await self._score_parts(good_blobs)
         good = [(good_scores[blob].score, blob) for blob in good_blobs]
-        thresholds = await self._select_thresholds(affected, good)
+        if math.isinf(good[0][0]):  # `stable` is empty, so it passes no defect.
+            threshold = await self._compute_candidate_threshold(good, math.inf)
+            thresholds = dict.fromkeys(affected, threshold)
+        else:
+            thresholds = await self._select_thresholds(affected, good)
         suspects = [
             (part, blob)
             for part, blob in defective

@@ -313,6 +313,8 @@ def test_a_restore_suspends_stable_if_an_old_data_directory_has_later_defects(
     clusters.restore_backup("backup", has_old_disk=True)
     version, channel = line.publish_vectors(defect), line.client.get_channel(name)
     assert channel.is_suspended and channel.version < version
+    line.client.set_promotion_policy(name, "auto")  # The gate has the old disk's parts.
+    assert [d.defect_id for d in wait_for_gate(line, version).block.defects] == ["defective"]
 
 
 @pytest.mark.parametrize("is_backed_up", [False, True])

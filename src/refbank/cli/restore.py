@@ -40,7 +40,7 @@ from refbank.cli.output import create_progress, format_time
 from refbank.client.restore import RestoreClient, open_restore_client
 from refbank.client.sync_client import Client
 from refbank.concurrency import gather_or_cancel, run_coroutine
-from refbank.deployment.old_removals import add_old_removals
+from refbank.deployment.old_removals import add_old_removals, find_old_blob
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import (
@@ -107,7 +107,11 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
 
 
 async def _restore_part_type_records(
-    restore: RestoreClient, directory: Path, entry: BackupEntry, records: Sequence[LedgerRecord]
+    restore: RestoreClient,
+    directory: Path,
+    entry: BackupEntry,
+    records: Sequence[LedgerRecord],
+    old_directories: Sequence[Path] = (),
 ) -> None:
     """Upload the patches of all of the entry's current records, and add `records`."""
     name, latest = entry.part_type.name, dict[str, LedgerRecord]()
@@ -116,7 +120,9 @@ async def _restore_part_type_records(
         blobs = open_record_blobs(directory, entry.part_type)
         blobs.keeps_corrupt_files = True
         try:
-            await restore.upload_record_blob(name, blobs, str(record.blob))
+            paths = old_directories if blobs.find_missing([digest := str(record.blob)]) else ()
+            source = find_old_blob(paths, entry, digest) or blobs
+            await restore.upload_record_blob(name, source, digest)
         except MissingBlobError:
             message = f"the patches of {record.key} of part_type={name!r} are missing or corrupt"
             print(f"warning: {message}; add them again", file=sys.stderr)
@@ -168,6 +174,7 @@ async def _restore_entries(
     tombstones: Sequence[Tombstone],
     revoked_ids: Collection[str],
     compute_first_version: Callable[[float], int],
+    old_directories: Sequence[Path],
 ) -> None:
     async with open_restore_client(config) as restore:
         cluster_now = await restore.begin_restore() / 1000
@@ -184,7 +191,9 @@ async def _restore_entries(
                     client.retire_part_type, part_type.name, reason="it was retired in the backup"
                 )
             # Before the head, so that the gate judges no version without them.
-            await _restore_part_type_records(restore, directory, entry, entry.records)
+            await _restore_part_type_records(
+                restore, directory, entry, entry.records, old_directories
+            )
             if entry.digest is not None:
                 await _upload_version(restore, directory, entry)
                 await restore.restore_head(part_type.name, entry.digest, entry.channel)
@@ -462,6 +471,7 @@ def run_restore_command(
                     index.tombstones,
                     revoke or (),
                     functools.partial(_compute_first_version, directory, stored_index, index),
+                    old_data_directory or (),
                 )
             )
         else:  # The earlier run may have lacked an --old-data-directory.

@@ -1,4 +1,4 @@
-"""Reads the decisions and audit entries that a backup lacks from an old data directory."""
+"""Reads the decisions and records that a backup lacks from an old data directory."""
 
 from __future__ import annotations
 
@@ -25,7 +25,7 @@ from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog, Head
 from refbank.server.ledger.side_tables import decode_side_tables
 from refbank.server.ledger.tail import Entry, select_records, select_removals
 from refbank.server.quality.cluster_records import AUDIT_DIRECTORY_NAME
-from refbank.storage.blobs import MissingBlobError
+from refbank.storage.blobs import BlobStore, MissingBlobError
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +64,19 @@ def _exclude_parts(removals: Sequence[Removal], entry: BackupEntry) -> tuple[Rem
     )
 
 
+def find_old_blob(
+    data_directories: Iterable[Path], entry: BackupEntry, digest: str
+) -> BlobStore | None:
+    """Return the store of the first old directory that has this blob of `entry`."""
+    for path in data_directories:
+        if (directory := path / PART_TYPES_DIRECTORY_NAME / entry.part_type.part_type_id).is_dir():
+            blobs = PartTypeStore(directory).blobs
+            blobs.keeps_corrupt_files = True
+            if not blobs.find_missing([digest]):
+                return blobs
+    return None
+
+
 def _has_part_type(catalog: Catalog, entry: BackupEntry) -> bool:
     return catalog.names_by_id.get(entry.part_type.part_type_id) == entry.part_type.name
 
@@ -79,7 +92,13 @@ def _add_removals(entry: BackupEntry, catalog: Catalog, data_directory: Path) ->
         entries = _read_published_entries(directory, catalog.heads.get(name), entry.version)
         entries += EntryCopies(directory).list_entries()
         removals += select_removals(entries)
-        records += (record for record in select_records(entries) if record.audit)
+        records += (  # The blob of a replaced record may have been collected.
+            record
+            for record in select_records(entries)
+            if record.audit
+            or not record.blob
+            or find_old_blob([data_directory], entry, record.blob)
+        )
     if update := catalog.create_update((0, 0)):
         removals += decode_side_tables(update.records, name)
     kept = _exclude_parts(unite_removals(removals), entry)
@@ -113,10 +132,13 @@ def _has_ledger(entry: BackupEntry, catalog: Catalog, data_directory: Path) -> b
     has_moved_out = name in catalog.moves and not EntryCopies(directory).directory.is_dir()
     if has_moved_out or not directory.is_dir():
         return False
-    blobs, head = PartTypeStore(directory).blobs, catalog.heads.get(name)
-    blobs.keeps_corrupt_files = True
+    if (head := catalog.heads.get(name)) is None:
+        return True
+    blobs = find_old_blob([data_directory], entry, head.digest)
     try:
-        return head is None or not blobs.find_missing([read_manifest(blobs, head.digest).ledger])
+        return blobs is not None and not blobs.find_missing(
+            [read_manifest(blobs, head.digest).ledger]
+        )
     except MissingBlobError:
         return False
 

@@ -12,7 +12,7 @@ export PATH := $(PATH):$(CURDIR)/.tools/bin
 
 .PHONY: demo test pytest test-quick test-tutorial test-conda test-alerts test-arm lint
 .PHONY: test-free-threaded free-threaded-kernels
-.PHONY: install etcd chromium fault-tools kernels bytecode previous-release clean
+.PHONY: install etcd chromium minio fault-tools kernels bytecode previous-release clean
 
 demo: install
 	$(BIN)/refbank demo
@@ -20,7 +20,7 @@ demo: install
 test:
 	@$(MAKE) --no-print-directory --jobs lint pytest
 
-pytest: etcd chromium fault-tools kernels bytecode previous-release
+pytest: etcd chromium minio fault-tools kernels bytecode previous-release
 	$(PYTEST) --compiled $(PYTEST_ARGUMENTS)
 
 COMPILE_ARGUMENTS := -P -c \
@@ -129,6 +129,9 @@ etcd:
 
 chromium:
 	@scripts/provide-chromium .tools
+
+minio:
+	@scripts/provide-minio .tools
 
 fault-tools:
 	@scripts/provide-fault-tools .tools

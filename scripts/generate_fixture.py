@@ -44,6 +44,7 @@ from refbank.images.extractor import Extractor
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.packer import PACK_BLOB_COUNT_VARIABLE
+from refbank.storage.directories import LocalDirectory
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 from refbank.testing.backup_follower import run_backup_follower
@@ -158,7 +159,7 @@ def write_followed_decision(cluster: LocalCluster, backup_directory: Path) -> No
     ):
         while True:
             with contextlib.suppress(ConflictError):  # The follower's first pass has the lock.
-                stack.enter_context(lock_backup(backup_directory))
+                stack.enter_context(lock_backup(LocalDirectory(backup_directory)))
                 break
             time.sleep(0.1)
         client.remove_evaluation_part("hood", "E-22", reason="mislabelled")

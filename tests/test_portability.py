@@ -162,7 +162,7 @@ def test_media_errors_of_windows_are_recognized(monkeypatch, number, filename, w
 
 
 def test_a_blob_with_a_bad_sector_on_windows_is_fetched_again(tmp_path, monkeypatch):
-    def open_bad_file(path):
+    def open_bad_file(path, pack_name):
         file = Mock(read=Mock(side_effect=OSError(errno.EACCES, "Permission denied")))
         return BlobFile(file, 0, 7, None)
 

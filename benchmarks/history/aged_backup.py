@@ -29,6 +29,7 @@ from refbank.protocol.ledger import (
 )
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.messages import DEFAULT_EPSILON, PartType
+from refbank.storage.directories import LocalDirectory
 from refbank.vectors import compute_vectors_digest
 
 STATION_COUNT = 24
@@ -101,7 +102,9 @@ def write_aged_backup(directory, years):
             store.extend_history(head)
         head = merge_version(head, head.version + 1, [], recompute=True)
     entry = BackupEntry(part_type=PART_TYPE, version=head.version, digest=head.digest)
-    write_backup_index(directory, BackupIndex(created_at=time.time(), entries=(entry,)))
+    write_backup_index(
+        LocalDirectory(directory), BackupIndex(created_at=time.time(), entries=(entry,))
+    )
 
 
 if __name__ == "__main__":

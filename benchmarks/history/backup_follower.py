@@ -15,6 +15,7 @@ import numpy as np
 
 from refbank.cli.backup_pass import BackupPass
 from refbank.server.cluster import keys
+from refbank.storage.directories import LocalDirectory
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 from refbank.testing.backup_follower import run_backup_follower
@@ -73,7 +74,9 @@ def main():
             client.wait_until_published(upload_rows(client, len(receipts) + index))
             started_at = time.monotonic()
             options = {"follower_id": "benchmark", "compares_all": False}
-            BackupPass(client, directory / "backup", config, **options).update_backup()
+            BackupPass(
+                client, LocalDirectory(directory / "backup"), config, **options
+            ).update_backup()
             print(f"pass after one version: {time.monotonic() - started_at:.2f} s")
 
 

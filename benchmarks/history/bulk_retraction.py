@@ -25,6 +25,7 @@ from benchmarks.history.aging import load_loose_blobs
 from refbank.banks.backup import BackupEntry, BackupIndex, write_backup_index
 from refbank.banks.merging import build_draft
 from refbank.banks.store import PartTypeStore
+from refbank.storage.directories import LocalDirectory
 from refbank.system.cores import count_available_cores
 from refbank.testing import LocalCluster
 
@@ -65,7 +66,9 @@ def write_history(directory, capacity, age):
             store.blobs.delete(digest)
         print(f"{head.vector_count} rows, {time.monotonic() - started_at:.0f} s", flush=True)
     entry = BackupEntry(part_type=part_type, version=head.version, digest=head.digest)
-    write_backup_index(directory, BackupIndex(created_at=time.time(), entries=(entry,)))
+    write_backup_index(
+        LocalDirectory(directory), BackupIndex(created_at=time.time(), entries=(entry,))
+    )
 
 
 def measure_retraction(client, station_id):

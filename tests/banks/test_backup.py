@@ -10,6 +10,7 @@ from refbank.banks.store import open_blob_store, read_ledger_chunk
 from refbank.cli.main import main
 from refbank.client import restore
 from refbank.protocol.messages import PartTypeSettings
+from refbank.storage.directories import LocalDirectory
 from refbank.system.files import write_checked_file
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
@@ -155,12 +156,16 @@ def test_a_revoked_token_stays_invalid_after_a_restore(tmp_path, run_command, ha
 
 def test_an_absent_or_newer_backup_is_refused(tmp_path):
     with pytest.raises(errors.InvalidInputError, match="missing or corrupt"):
-        read_backup_index(tmp_path)
+        read_backup_index(LocalDirectory(tmp_path))
     write_checked_file(tmp_path / INDEX_NAME, b'{"format_version": 3}')
     with pytest.raises(errors.InvalidInputError, match="format_version=3"):
-        read_backup_index(tmp_path)
+        read_backup_index(LocalDirectory(tmp_path))
 
 
 def test_one_backup_writes_to_a_directory_at_a_time(tmp_path):
-    with lock_backup(tmp_path), pytest.raises(errors.ConflictError), lock_backup(tmp_path):
+    with (
+        lock_backup(LocalDirectory(tmp_path)),
+        pytest.raises(errors.ConflictError),
+        lock_backup(LocalDirectory(tmp_path)),
+    ):
         pass

@@ -20,6 +20,7 @@ from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.ledger import Removal
 from refbank.protocol.messages import PartType, Tombstone
 from refbank.protocol.removals import convert_to_stored
+from refbank.storage.directories import LocalDirectory
 from refbank.system.files import write_checked_file
 
 
@@ -83,31 +84,35 @@ def test_the_order_and_repetition_of_files_do_not_matter():
 
 
 def test_a_damaged_file_is_read_from_its_copy_or_refused(tmp_path):
-    write_backup_index(tmp_path, INDEX)
-    with lock_for_following(tmp_path):
-        write_decision_file(tmp_path, create_file("first", "a"))
+    write_backup_index(LocalDirectory(tmp_path), INDEX)
+    with lock_for_following(LocalDirectory(tmp_path)):
+        write_decision_file(LocalDirectory(tmp_path), create_file("first", "a"))
     (path,) = tmp_path.glob("decisions/*.decisions")
     path.write_bytes(b"corrupt")
-    assert list_removed_ids(read_backup(tmp_path).entries) == {"first": ["a"]}
+    assert list_removed_ids(read_backup(LocalDirectory(tmp_path)).entries) == {"first": ["a"]}
     path.with_suffix(".copy").unlink()
     with pytest.raises(InvalidInputError, match=f"{path.name} and its copy"):
-        read_backup(tmp_path)
+        read_backup(LocalDirectory(tmp_path))
 
 
 def test_a_lost_clusters_file_does_not_delete_an_undeleted_part_type_again(tmp_path):
-    write_backup_index(tmp_path, INDEX)
-    with lock_for_following(tmp_path):
-        write_decision_file(tmp_path, create_file("second", "a", ["first"], cluster_id="lost"))
-    assert read_backup(tmp_path) == INDEX
+    write_backup_index(LocalDirectory(tmp_path), INDEX)
+    with lock_for_following(LocalDirectory(tmp_path)):
+        write_decision_file(
+            LocalDirectory(tmp_path), create_file("second", "a", ["first"], cluster_id="lost")
+        )
+    assert read_backup(LocalDirectory(tmp_path)) == INDEX
 
 
 def test_a_follower_keeps_its_id_unless_the_directory_is_another(tmp_path):
-    with lock_for_following(tmp_path / "first") as expected:
-        assert has_follower(tmp_path / "first")
-    assert not has_follower(tmp_path / "first")
-    with lock_for_following(tmp_path / "first") as follower_id:
+    with lock_for_following(LocalDirectory(tmp_path / "first")) as expected:
+        assert has_follower(LocalDirectory(tmp_path / "first"))
+    assert not has_follower(LocalDirectory(tmp_path / "first"))
+    with lock_for_following(LocalDirectory(tmp_path / "first")) as follower_id:
         assert follower_id == expected
-    with lock_for_following((tmp_path / "first").rename(tmp_path / "second")) as follower_id:
+    with lock_for_following(
+        LocalDirectory((tmp_path / "first").rename(tmp_path / "second"))
+    ) as follower_id:
         assert follower_id != expected
 
 
@@ -122,4 +127,4 @@ def test_an_index_of_format_1_keeps_its_unpublished_removals(tmp_path):
         tombstones = create_file("", "", ["door"] * (key != "entries")).state.tombstones
         content = {"format_version": 1, "created_at": 1.0, "entries": [], "tombstones": tombstones}
         write_checked_file(tmp_path / INDEX_NAME, msgspec.json.encode(content | {key: [entry]}))
-        assert getattr(read_backup(tmp_path), key)[0].removals == expected
+        assert getattr(read_backup(LocalDirectory(tmp_path)), key)[0].removals == expected

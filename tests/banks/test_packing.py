@@ -112,7 +112,7 @@ def test_a_loose_copy_is_deleted_only_if_the_packed_one_is_intact(blobs, content
 
 def test_only_a_pack_is_installed(blobs, contents):
     with pytest.raises(InvalidInputError, match="not a pack"):
-        blobs.packs.install_pack(blobs.get_path(list(contents)[3]))
+        blobs.install_pack(list(contents)[3])
 
 
 def test_packs_with_other_boundaries_are_not_copied_twice(tmp_path, blobs, contents):

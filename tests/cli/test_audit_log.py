@@ -11,6 +11,7 @@ from refbank import errors
 from refbank.banks.backup_decisions import read_backup
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
+from refbank.storage.directories import LocalDirectory
 from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.waiting import wait_until
 
@@ -194,7 +195,7 @@ def test_a_restore_takes_newer_audit_entries_from_an_old_data_directory(cli, cre
 
 def has_version_and_credentials(directory):
     try:
-        index = read_backup(directory)
+        index = read_backup(LocalDirectory(directory))
     except errors.InvalidInputError:  # A pass has deleted a decision file meanwhile.
         return False
     return index.entries[0].version == 1 and len(index.records) == 2

@@ -16,6 +16,7 @@ from refbank.errors import AuthenticationError, NotFoundError, UnavailableError
 from refbank.protocol.credentials import create_credential, read_claims
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster import keys
+from refbank.storage.directories import LocalDirectory
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
 from refbank.testing.backup_follower import run_backup_follower
@@ -252,7 +253,9 @@ def test_verify_reports_a_corrupt_copy_of_a_deleted_part_type(cli, old_cluster, 
     expected = publish_part_type(client, "hood")
     for _ in range(2):
         assert entry.contribution.blob in cli.read_error("backup", "backup", "--verify")
-    assert [item.digest for item in read_backup_index(Path("backup")).entries] == [expected.digest]
+    assert [item.digest for item in read_backup_index(LocalDirectory(Path("backup"))).entries] == [
+        expected.digest
+    ]
 
 
 @pytest.mark.parametrize("is_deletion_backed_up", [False, True])
@@ -273,7 +276,7 @@ def test_pruning_precedes_the_copying(
     assert "No space" in cli.read_error("backup", "backup", "--prune-deleted")
     kept_id = client.get_part_type("hood").part_type_id
     assert [path.name for path in Path("backup/part-types").iterdir()] == [kept_id]
-    index = read_backup_index(Path("backup"))
+    index = read_backup_index(LocalDirectory(Path("backup")))
     assert [entry.part_type.name for entry in index.entries] == ["hood"]
     assert (index.deleted_entries, index.tombstones) == ((), (tombstone,))
 
@@ -305,10 +308,10 @@ def test_backup_completes_if_a_part_type_is_deleted_meanwhile(
 
     monkeypatch.setattr(backup_pass, function_name, delete_and_call)
     cli.read_text("backup", "backup", *options)
-    index = read_backup_index(Path("backup"))
+    index = read_backup_index(LocalDirectory(Path("backup")))
     assert {entry.part_type.name: entry.digest for entry in index.entries} == expected
     assert [entry.part_type for entry in index.entries] == client.list_part_types()
     assert [tombstone.name for tombstone in index.tombstones] == ["door"]
     assert [entry.digest for entry in index.deleted_entries] == [deleted_head.digest]
     for entry in (*index.entries, *index.deleted_entries):
-        list_entry_blobs(Path("backup"), entry, verify=True)
+        list_entry_blobs(LocalDirectory(Path("backup")), entry, verify=True)

@@ -13,6 +13,7 @@ import pytest
 from refbank.banks.backup import INDEX_NAME, lock_backup, read_backup_index
 from refbank.cli import restore
 from refbank.errors import ConflictError
+from refbank.storage.directories import LocalDirectory
 from refbank.system import files
 from refbank.testing import LocalCluster
 
@@ -51,7 +52,7 @@ def test_a_backup_with_a_damaged_index_is_restored_and_repaired(cli, client, cre
         path.write_bytes(bytes(path.stat().st_size))
         cli.read_text("backup", "backup")
         assert INDEX_PATH.read_bytes() == COPY_PATH.read_bytes()
-        assert len(read_backup_index(Path("backup")).deleted_entries) == 1
+        assert len(read_backup_index(LocalDirectory(Path("backup"))).deleted_entries) == 1
     for path in (INDEX_PATH, COPY_PATH):
         os.truncate(path, 200)
     for command in ("backup", "restore"):
@@ -68,7 +69,7 @@ def test_a_backup_is_refused_during_a_restore(cli, client, create_rows, monkeypa
     monkeypatch.setattr(restore, "open_client", prune_and_open_client)
     with LocalCluster("new", 1) as cluster:
         arguments = ("restore", "backup", "-c", cluster.client_config_path)
-        with lock_backup(Path("backup")):
+        with lock_backup(LocalDirectory(Path("backup"))):
             assert "another backup" in cli.read_error(*arguments)
         cli.read_text(*arguments)
         rows = cluster.create_client().export_vectors("door")
@@ -80,10 +81,10 @@ def test_another_user_creates_no_lock_file_in_a_backup(tmp_path, monkeypatch):
     """The backup's owner could not open that file."""
     (directory := tmp_path / "copy").mkdir()
     monkeypatch.setattr("os.geteuid", lambda: directory.stat().st_uid + 1)
-    with lock_backup(directory, is_shared=True):
+    with lock_backup(LocalDirectory(directory), is_shared=True):
         assert list(directory.iterdir()) == []
-    with lock_backup(directory), pytest.raises(ConflictError):
-        lock_backup(directory, is_shared=True).__enter__()
+    with lock_backup(LocalDirectory(directory)), pytest.raises(ConflictError):
+        lock_backup(LocalDirectory(directory), is_shared=True).__enter__()
 
 
 def test_restore_creates_nothing_in_a_mistyped_directory(cli):
@@ -100,9 +101,9 @@ def test_restores_share_the_lock(tmp_path, monkeypatch, has_fcntl):
     for first, second in ((True, True), (True, False), (False, True)):
         expected = contextlib.nullcontext() if first and second else pytest.raises(ConflictError)
         with (
-            lock_backup(tmp_path, is_shared=first),
+            lock_backup(LocalDirectory(tmp_path), is_shared=first),
             expected,
-            lock_backup(tmp_path, is_shared=second),
+            lock_backup(LocalDirectory(tmp_path), is_shared=second),
         ):
             pass
 
@@ -115,8 +116,8 @@ def test_only_a_restore_proceeds_where_no_lock_is_available(tmp_path, monkeypatc
     with monkeypatch.context() as patch:
         patch.setattr(target, Mock(side_effect=OSError(code, "no lock")))
         with (
-            lock_backup(tmp_path, is_shared=True),
+            lock_backup(LocalDirectory(tmp_path), is_shared=True),
             pytest.raises(OSError, match="no lock"),
-            lock_backup(tmp_path),
+            lock_backup(LocalDirectory(tmp_path)),
         ):
             pass

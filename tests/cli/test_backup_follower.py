@@ -31,10 +31,12 @@ from refbank.protocol.messages import Credential
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.api.backups import add_backup_state
 from refbank.server.api.requests import create_json_response
+from refbank.storage.directories import LocalDirectory
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
 BACKUP = Path("backup")
+DIRECTORY = LocalDirectory(BACKUP)
 LIMIT = {"timeout_seconds": 180}
 # While the file `block` exists, a pass stays in its next download, as on a very slow link.
 PROGRAM = """
@@ -150,7 +152,7 @@ def test_a_restore_keeps_each_decision_from_during_a_long_pass(
     retraction = client.get_contribution("door", retracted_id).retraction
     follower.kill()
     cluster.close()
-    assert [entry.version for entry in read_backup_index(BACKUP).entries] == [1, 3]
+    assert [entry.version for entry in read_backup_index(DIRECTORY).entries] == [1, 3]
 
     with restore_backup(cli, monkeypatch) as restored:
         client = restored.create_client()
@@ -168,7 +170,7 @@ def test_a_restore_keeps_each_decision_from_during_a_long_pass(
         np.testing.assert_array_equal(client.export_vectors("door"), expected)
         np.testing.assert_array_equal(client.export_vectors("new"), create_rows(100, 6))
         cli.read_text("backup", BACKUP)
-    assert list_decision_files(BACKUP) == []
+    assert list_decision_files(DIRECTORY) == []
 
 
 def test_a_decision_that_no_backup_has_is_reported(
@@ -272,9 +274,9 @@ def test_a_station_learns_whether_a_backup_has_its_withdrawal(
         start_follower(cluster)
         repeat_until_backed_up(station.withdraw_batch, batch_ids[2])
     removals = client.list_removals("door")
-    (entry,) = read_backup(BACKUP).entries
+    (entry,) = read_backup(DIRECTORY).entries
     assert {item.approval.batch_id for item in removals} == set(batch_ids)
-    assert set(read_all_removals(BACKUP, entry)) == set(removals)
+    assert set(read_all_removals(DIRECTORY, entry)) == set(removals)
 
 
 @pytest.mark.parametrize(
@@ -294,11 +296,11 @@ def test_a_killed_follower_continues(cli, cluster, start_follower, publish_rows,
     reply = client.retract_contribution("door", ids[0], reason="r")
     version = client.wait_until_retracted("door", ids[0])
     assert follower.wait(180) == -signal.SIGKILL
-    (entry,) = read_backup(BACKUP).entries
-    list_entry_blobs(BACKUP, entry, verify=True)
+    (entry,) = read_backup(DIRECTORY).entries
+    list_entry_blobs(DIRECTORY, entry, verify=True)
     assert (
         not reply.is_backed_up
-        or [r.contribution_id for r in read_all_removals(BACKUP, entry)] == ids[:1]
+        or [r.contribution_id for r in read_all_removals(DIRECTORY, entry)] == ids[:1]
     )
     if failpoint.startswith("follower"):
         wait_until(lambda: ("decisions_not_backed_up", "door") in list_backup_problems(client))
@@ -308,9 +310,9 @@ def test_a_killed_follower_continues(cli, cluster, start_follower, publish_rows,
     assert client.wait_until_backed_up("door") is True
     follower.terminate()
     assert follower.wait(180) == 0
-    (entry,) = read_backup(BACKUP).entries
+    (entry,) = read_backup(DIRECTORY).entries
     assert entry.version == version
-    assert [removal.contribution_id for removal in read_all_removals(BACKUP, entry)] == ids[:1]
+    assert [removal.contribution_id for removal in read_all_removals(DIRECTORY, entry)] == ids[:1]
     assert list_backup_problems(client) == {}
 
 
@@ -331,7 +333,7 @@ def test_a_follower_continues_while_nodes_fail(cli, start_follower, publish_rows
         cluster.kill_node(1)
         repeat_until_backed_up(client.retract_contribution, "door", ids[2], **options)
         version = client.wait_until_retracted("door", ids[:3])
-        wait_until(lambda: read_backup_index(BACKUP).entries[0].version == version)
+        wait_until(lambda: read_backup_index(DIRECTORY).entries[0].version == version)
         assert follower.poll() is None
 
 
@@ -352,7 +354,7 @@ def test_a_follower_shares_its_directory_and_follows_the_restored_cluster(
         client = restored.create_client()
         repeat_until_backed_up(client.retract_contribution, "door", first_id, reason="r")
         version = client.wait_until_retracted("door", first_id)
-        wait_until(lambda: read_backup_index(BACKUP).entries[0].version == version)
+        wait_until(lambda: read_backup_index(DIRECTORY).entries[0].version == version)
         assert follower.poll() is None
 
 
@@ -379,7 +381,7 @@ def test_a_cluster_that_is_behind_the_backup_is_refused(
     else:
         client.delete_part_type("hood", **LIMIT)
     cli.read_text("backup", BACKUP)
-    expected = read_backup(BACKUP)
+    expected = read_backup(DIRECTORY)
     cluster.close()
     with LocalCluster(Path("snapshot").absolute()) as behind:
         monkeypatch.setenv("REFBANK_CONFIG", str(behind.client_config_path))
@@ -388,7 +390,7 @@ def test_a_cluster_that_is_behind_the_backup_is_refused(
         assert (follower.returncode, output) == (1, "")
         assert "which this cluster lacks" in error_output
         assert "--decisions-only" in cli.read_error("backup", BACKUP)
-        assert read_backup(BACKUP) == expected
+        assert read_backup(DIRECTORY) == expected
         if lost == "deletion":
             assert "part-type delete hood" in cli.read_error("restore", BACKUP, "--decisions-only")
             client.delete_part_type("hood")
@@ -405,7 +407,11 @@ def test_a_pass_of_a_follower_reads_only_what_has_changed(
     def run_pass(compares_all=False):
         requests.clear()
         backup_pass.BackupPass(
-            client, BACKUP, cluster.client_config_path, follower_id="f", compares_all=compares_all
+            client,
+            DIRECTORY,
+            cluster.client_config_path,
+            follower_id="f",
+            compares_all=compares_all,
         ).update_backup()
         return requests.copy()
 
@@ -418,7 +424,7 @@ def test_a_pass_of_a_follower_reads_only_what_has_changed(
         publish_rows(client, name, seed)
     cli.read_text("backup", BACKUP)
     publish_rows(client, "door", 3)
-    (entry, _) = read_backup_index(BACKUP).entries
+    (entry, _) = read_backup_index(DIRECTORY).entries
     first_digest = client.get_manifest("door", 1).digest
     monkeypatch.setattr(Connection, "request_bytes", record_request)
     monkeypatch.setattr("refbank.banks.backup.read_manifest", reader := Mock(wraps=read_manifest))
@@ -430,11 +436,11 @@ def test_a_pass_of_a_follower_reads_only_what_has_changed(
     assert not [path for path in run_pass(True) if path.startswith("/v1/part-types/")]
     client.reject_contribution("door", hold_upload(cli, client, create_rows)[1])
     assert not [path for path in run_pass(True) if "idle" in path]
-    assert [len(entry.removals) for entry in read_backup_index(BACKUP).entries] == [1, 0, 0]
+    assert [len(entry.removals) for entry in read_backup_index(DIRECTORY).entries] == [1, 0, 0]
 
-    (entry, *_) = read_backup_index(BACKUP).entries
-    permanent, recomputable = list_entry_blobs(BACKUP, entry, verify=True)
-    blobs = open_backup_blobs(BACKUP, "door", entry.part_type.part_type_id)
+    (entry, *_) = read_backup_index(DIRECTORY).entries
+    permanent, recomputable = list_entry_blobs(DIRECTORY, entry, verify=True)
+    blobs = open_backup_blobs(DIRECTORY, "door", entry.part_type.part_type_id)
     assert entry.version == 3
     assert set(recomputable) == set(client.get_manifest("door").list_recomputable_blobs())
     assert set(blobs.list_digests()) == {*permanent, *recomputable}

@@ -18,6 +18,7 @@ from refbank.protocol.connection import Connection
 from refbank.protocol.credentials import read_public_key
 from refbank.protocol.signatures import SigningKey
 from refbank.server.config import read_node_config
+from refbank.storage.directories import LocalDirectory
 from refbank.testing import LocalCluster
 
 from .test_member_commands import interrupt_command
@@ -172,9 +173,9 @@ def test_the_warning_after_an_undeletion_names_the_time_of_that_copy(cli, create
         cli.read_text("backup", "backup")
         client.delete_part_type("door")
         cli.read_text("backup", "backup")
-    index = read_backup_index(Path("backup"))
+    index = read_backup_index(LocalDirectory(Path("backup")))
     later_index = msgspec.structs.replace(index, created_at=index.created_at + 2)
-    write_backup_index(Path("backup"), later_index)
+    write_backup_index(LocalDirectory(Path("backup")), later_index)
     with LocalCluster("restored", 1) as cluster:
         options = ("--undelete", "door", "-c", cluster.client_config_path)
         warning = cli.run_command("restore", "backup", *options).error_output

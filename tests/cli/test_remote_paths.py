@@ -11,7 +11,7 @@ from refbank.system.paths import check_local_path
 @pytest.mark.parametrize(
     "text",
     [
-        "s3://bucket/refbank",
+        "gs://bucket/refbank",
         "file:///backups",
         "nas:/backups",
         "nas:backups",
@@ -31,7 +31,7 @@ def test_a_remote_target_is_refused(cli, text):
 @pytest.mark.parametrize(
     "arguments",
     [
-        ("restore", "s3://bucket"),
+        ("restore", "gs://bucket"),
         ("restore", "backup", "--old-data-directory", "a", "--old-data-directory", "s3://bucket"),
         ("export", "door", "s3://bucket"),
         ("credential", "create", "s1", "-o", "s3://bucket"),
@@ -42,7 +42,7 @@ def test_a_remote_target_is_refused(cli, text):
     ],
 )
 def test_every_command_refuses_a_url(cli, arguments):
-    assert "'s3://bucket' is a URL" in cli.read_error(*arguments)
+    assert "://bucket' is a URL" in cli.read_error(*arguments)
     assert list(Path().iterdir()) == []
 
 

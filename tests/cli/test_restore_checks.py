@@ -17,6 +17,7 @@ from refbank.errors import NotFoundError
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster.catalog import Catalog
+from refbank.storage.directories import LocalDirectory
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
@@ -101,7 +102,7 @@ def test_withdrawals_of_a_lost_contribution_survive_two_restores(
 def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
     cli.read_text("backup", directory := Path("backup"))
     index, blobs = (
-        read_backup_index(directory),
+        read_backup_index(LocalDirectory(directory)),
         open_blob_store(find_part_type_directory(directory, "door")),
     )
     head, replace = read_manifest(blobs, index.entries[0].digest), msgspec.structs.replace
@@ -110,7 +111,8 @@ def test_restore_recomputes_shards_with_wrong_codes(cli, client, create_rows):
     layout = replace(head.shards[0], base=write_segment(blobs, "shard-base", **arrays))
     digest = blobs.write([encode_manifest(replace(head, shards=(layout,)))])
     write_backup_index(
-        directory, replace(index, entries=(replace(index.entries[0], digest=digest),))
+        LocalDirectory(directory),
+        replace(index, entries=(replace(index.entries[0], digest=digest),)),
     )
     with LocalCluster("new", 1) as cluster:
         cli.read_text("restore", "backup", "-c", cluster.client_config_path)
@@ -175,7 +177,10 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
 
 def test_an_old_directory_that_only_caches_a_bank_is_reported(cli, client, caplog):
     cli.read_text("backup", "backup")
-    index, directory = read_backup_index(Path("backup")), Path("old/nodes/node-0/data")
+    index, directory = (
+        read_backup_index(LocalDirectory(Path("backup"))),
+        Path("old/nodes/node-0/data"),
+    )
     wait_until(
         lambda: getattr(Catalog(directory / "catalog", ()).heads.get("door"), "version", 0) == 2
     )

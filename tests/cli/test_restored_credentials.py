@@ -9,6 +9,7 @@ import pytest
 from refbank.banks.backup import read_backup_index, write_backup_index
 from refbank.errors import AuthenticationError, NotFoundError
 from refbank.protocol.heads import read_statement
+from refbank.storage.directories import LocalDirectory
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -64,8 +65,10 @@ def test_a_backup_by_release_0_4_keeps_the_end_of_credentials(cli, old_cluster, 
         tombstone = msgspec.structs.replace(tombstone, deleted_at=1799373600.123456)
     successor = admin.create_part_type("door", 16)
     cli.read_text("backup", directory := Path("backup"))
-    index = msgspec.structs.replace(read_backup_index(directory), tombstones=(tombstone,))
-    write_backup_index(directory, index)
+    index = msgspec.structs.replace(
+        read_backup_index(LocalDirectory(directory)), tombstones=(tombstone,)
+    )
+    write_backup_index(LocalDirectory(directory), index)
     old_cluster.close()
     with LocalCluster("new") as cluster:
         cli.read_text(*RESTORE)

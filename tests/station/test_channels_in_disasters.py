@@ -14,6 +14,7 @@ from refbank.errors import ConflictError
 from refbank.protocol.messages import PartTypeSettings
 from refbank.station import head_tracker
 from refbank.storage.blobs import BlobStore
+from refbank.storage.directories import LocalDirectory
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
@@ -135,7 +136,7 @@ def test_a_promotion_is_not_backed_up_before_its_version(clientless_line, cluste
 
         def suspend_passes():
             with contextlib.suppress(ConflictError):
-                stack.enter_context(lock_backup(line.directory / "backup"))
+                stack.enter_context(lock_backup(LocalDirectory(line.directory / "backup")))
                 return True
 
         wait_until(suspend_passes)

@@ -1,24 +1,20 @@
-"""A backup directory: an index, its copy, and the blobs of each part type. No network access."""
+"""A backup directory: an index, its copy, and the blobs of each part type."""
 
 from __future__ import annotations
 
 import itertools
-import os
-import shutil
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import AbstractContextManager, nullcontext
-from pathlib import Path
+from contextlib import AbstractContextManager, suppress
 
 import msgspec
 
 from refbank.banks.store import (
     iterate_chain,
     list_stored_shard_blobs,
-    open_blob_store,
     read_ledger_chunk,
     read_manifest,
 )
-from refbank.errors import ConflictError, InvalidInputError
+from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import Ancestor, ClusterIdentity
@@ -29,15 +25,8 @@ from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
 from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.directories import Directory
 from refbank.storage.packs import PackIndex, encode_digests
-from refbank.system.files import (
-    LOCK_FILE_NAME,
-    check_file_owner,
-    lock_directory,
-    lock_directory_for_reading,
-    read_checked_file,
-    write_checked_file,
-)
 
 BACKUP_FORMAT_VERSION = 2
 INDEX_NAME = "backup-index"
@@ -134,30 +123,26 @@ def undelete_entries(
     return msgspec.structs.replace(index, entries=tuple(entries.values()), tombstones=tombstones)
 
 
-def lock_backup(directory: Path, *, is_shared: bool = False) -> AbstractContextManager[None]:
+def lock_backup(directory: Directory, *, is_shared: bool = False) -> AbstractContextManager[None]:
     """Exclude a concurrent backup, which deletes superseded blobs. Restores pass `is_shared`."""
-    owner = "backup or restore"
-    if is_shared:
-        try:
-            check_file_owner(directory)
-        except ConflictError:  # Its owner could not open a lock file that this user creates.
-            if not os.path.exists(directory / LOCK_FILE_NAME):
-                return nullcontext()
-        return lock_directory_for_reading(directory, owner)
-    return lock_directory(directory, owner, uses_file=True)  # Backups are often on NFS.
+    return directory.hold_lock("backup or restore", is_shared=is_shared)
 
 
-def has_backup_index(directory: Path) -> bool:
-    return any((directory / name).exists() for name in (INDEX_NAME, INDEX_COPY_NAME))
+def has_backup_index(directory: Directory) -> bool:
+    for name in (INDEX_NAME, INDEX_COPY_NAME):
+        with suppress(FileNotFoundError):
+            directory.measure_file(name)
+            return True
+    return False
 
 
-def read_backup_index(directory: Path) -> BackupIndex:
+def read_backup_index(directory: Directory) -> BackupIndex:
     """Omit the decisions that a follower has added since; see `read_backup`.
 
     The copy is only a fallback, since releases before 0.5.0 do not update it.
     """
     for name in (INDEX_NAME, INDEX_COPY_NAME):
-        if (content := read_checked_file(directory / name)) is not None:
+        if (content := directory.read_checked_file(name)) is not None:
             return _decode_index(content)
     raise InvalidInputError(
         f"{directory / INDEX_NAME} is missing or corrupt, and so is {INDEX_COPY_NAME}; expected a "
@@ -165,25 +150,36 @@ def read_backup_index(directory: Path) -> BackupIndex:
     )
 
 
-def write_backup_index(directory: Path, index: BackupIndex) -> None:
+def write_backup_index(directory: Directory, index: BackupIndex) -> None:
     """The copy is written first, so that an interruption cannot leave it outdated."""
     for name in (INDEX_COPY_NAME, INDEX_NAME):
-        write_checked_file(directory / name, msgspec.json.encode(index))
+        directory.write_checked_file(name, msgspec.json.encode(index))
 
 
-def get_backup_path(directory: Path, name: str, part_type_id: str) -> Path:
+def _format_part_type_path(name: str, part_type_id: str) -> str:
     parse_generation(validate_name(name, "part_type"), part_type_id)
-    return directory / "part-types" / part_type_id
+    return f"part-types/{part_type_id}"
 
 
-def open_backup_blobs(directory: Path, name: str, part_type_id: str | None = None) -> BlobStore:
-    return open_blob_store(get_backup_path(directory, name, part_type_id or name))
+def open_backup_blobs(
+    directory: Directory, name: str, part_type_id: str | None = None
+) -> BlobStore:
+    path = _format_part_type_path(name, part_type_id or name)
+    return BlobStore((directory / path / "blobs").cache_listings())
 
 
-def open_record_blobs(directory: Path, part_type: PartType) -> BlobStore:
+def open_record_blobs(directory: Directory, part_type: PartType) -> BlobStore:
     """Return the patches of records. None is deleted, so a follower adds them without a lock."""
-    path = get_backup_path(directory, part_type.name, part_type.part_type_id)
-    return open_blob_store(path / "records")
+    path = _format_part_type_path(part_type.name, part_type.part_type_id)
+    return BlobStore((directory / path / "records" / "blobs").cache_listings())
+
+
+def open_local_backup(
+    directory: Directory, entry: BackupEntry
+) -> AbstractContextManager[Directory]:
+    """Return a backup with the entry's blobs on a file system, which the check of shards needs."""
+    path = _format_part_type_path(entry.part_type.name, entry.part_type.part_type_id)
+    return directory.open_local_copy(f"{path}/blobs")
 
 
 def iterate_permanent_blobs(
@@ -214,7 +210,7 @@ def iterate_permanent_blobs(
 
 
 def list_entry_blobs(
-    directory: Path, entry: BackupEntry, *, verify: bool = False
+    directory: Directory, entry: BackupEntry, *, verify: bool = False
 ) -> tuple[list[str], list[str]]:
     """Return the entry's permanent blobs, and the recomputable ones that the backup holds.
 
@@ -232,12 +228,12 @@ def list_entry_blobs(
                 raise MissingBlobError(digest)
     except MissingBlobError as error:
         raise InvalidInputError(
-            f"blob {error.digest} in {blobs.directory} is missing or corrupt"
+            f"blob {error.digest} in {blobs.files} is missing or corrupt"
         ) from error
     return permanent, list_stored_shard_blobs(blobs, entry.digest)
 
 
-def _iterate_chunks(directory: Path, entry: BackupEntry) -> Iterator[LedgerChunk]:
+def _iterate_chunks(directory: Directory, entry: BackupEntry) -> Iterator[LedgerChunk]:
     if entry.digest is not None:
         blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
         blobs.keeps_corrupt_files = True
@@ -245,31 +241,31 @@ def _iterate_chunks(directory: Path, entry: BackupEntry) -> Iterator[LedgerChunk
             yield read_ledger_chunk(blobs, manifest.ledger)
 
 
-def read_all_removals(directory: Path, entry: BackupEntry) -> list[Removal]:
+def read_all_removals(directory: Directory, entry: BackupEntry) -> list[Removal]:
     """Return the entry's removals, with those that its versions record."""
     listed = map(list_chunk_removals, _iterate_chunks(directory, entry))
     return unite_removals(itertools.chain(entry.removals, *listed))
 
 
-def read_all_records(directory: Path, entry: BackupEntry) -> list[LedgerRecord]:
+def read_all_records(directory: Directory, entry: BackupEntry) -> list[LedgerRecord]:
     """Return the entry's records, with those that its versions list."""
     listed = (chunk.records for chunk in _iterate_chunks(directory, entry))
     return unite_records(itertools.chain(entry.records, *listed))
 
 
 def prune_deleted_entries(
-    directory: Path, index: BackupIndex | None, tombstones: tuple[Tombstone, ...]
+    directory: Directory, index: BackupIndex | None, tombstones: tuple[Tombstone, ...]
 ) -> None:
     """Delete the copies of the part types that have `tombstones`. `index` stays restorable.
 
     Copies that only `--undelete` needs go first, since a full disk may not fit the new index.
     """
-    paths = {t.part_type_id: get_backup_path(directory, t.name, t.part_type_id) for t in tombstones}
+    paths = {t.part_type_id: _format_part_type_path(t.name, t.part_type_id) for t in tombstones}
     entries = {entry.part_type.part_type_id: entry for entry in index.entries} if index else {}
 
     def delete_copies(part_type_ids: Iterable[str]) -> None:
-        for path in filter(Path.exists, (paths[key] for key in part_type_ids)):
-            shutil.rmtree(path)
+        for key in part_type_ids:
+            (directory / paths[key]).delete_directory()
 
     delete_copies(paths.keys() - entries.keys())
     if index is not None:

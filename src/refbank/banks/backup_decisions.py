@@ -8,16 +8,16 @@ from __future__ import annotations
 
 import contextlib
 import math
+import os
 import secrets
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
 from refbank.banks.backup import BackupEntry, BackupIndex, read_backup_index
-from refbank.errors import ConflictError, InvalidInputError
+from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.backups import SubjectState
 from refbank.protocol.channels import ChannelState, VersionPointer
@@ -25,14 +25,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Removal
 from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
-from refbank.system.files import (
-    LOCK_FILE_NAME,
-    AtomicFile,
-    lock_directory,
-    lock_directory_for_reading,
-    read_checked_file,
-    write_checked_file,
-)
+from refbank.storage.directories import Directory, delete_partial_files
 
 DECISIONS_FORMAT_VERSION = 1
 _DIRECTORY_NAME = "decisions"
@@ -49,50 +42,45 @@ class DecisionFile(msgspec.Struct, frozen=True, kw_only=True):
 
 
 @contextlib.contextmanager
-def lock_for_following(directory: Path) -> Iterator[str]:
+def lock_for_following(directory: Directory) -> Iterator[str]:
     """Exclude a second follower, and yield an ID that is the same after each restart."""
-    with lock_directory(own_directory := directory / _DIRECTORY_NAME, "follower", uses_file=True):
-        for path in own_directory.glob(f"*{AtomicFile.SUFFIX}"):
-            path.unlink()
-        if (nonce := read_checked_file(own_directory / _ID_FILE_NAME)) is None:
-            write_checked_file(own_directory / _ID_FILE_NAME, nonce := secrets.token_bytes(16))
-        yield blake3(nonce + bytes(directory.resolve())).hexdigest(8)  # A copy has another ID.
+    with (own_directory := directory / _DIRECTORY_NAME).hold_lock("follower"):
+        delete_partial_files(own_directory)
+        if (nonce := own_directory.read_checked_file(_ID_FILE_NAME)) is None:
+            own_directory.write_checked_file(_ID_FILE_NAME, nonce := secrets.token_bytes(16))
+        # A copy has another ID.
+        yield blake3(nonce + os.fsencode(directory.resolve_address())).hexdigest(8)
 
 
-def has_follower(directory: Path) -> bool:
-    if (directory / _DIRECTORY_NAME / LOCK_FILE_NAME).exists():
-        try:
-            with lock_directory_for_reading(directory / _DIRECTORY_NAME, "follower"):
-                pass
-        except ConflictError:
-            return True
-    return False
+def has_follower(directory: Directory) -> bool:
+    return (directory / _DIRECTORY_NAME).is_locked()
 
 
-def write_decision_file(directory: Path, file: DecisionFile) -> None:
-    path = directory / _DIRECTORY_NAME / secrets.token_hex(16)
+def write_decision_file(directory: Directory, file: DecisionFile) -> None:
+    name, content = secrets.token_hex(16), msgspec.json.encode(file)
     for suffix in _SUFFIXES:
-        write_checked_file(path.with_suffix(suffix), msgspec.json.encode(file))
+        (directory / _DIRECTORY_NAME).write_checked_file(name + suffix, content)
 
 
-def list_decision_files(directory: Path) -> list[Path]:
-    """Return the paths without their suffixes. Raises if the directory cannot be read."""
+def list_decision_files(directory: Directory) -> list[str]:
+    """Return the names without their suffixes. Raises if the directory cannot be read."""
     with contextlib.suppress(FileNotFoundError):
-        paths = (directory / _DIRECTORY_NAME).iterdir()
-        return sorted({path.with_suffix("") for path in paths if path.suffix in _SUFFIXES})
+        names = map(os.path.splitext, (directory / _DIRECTORY_NAME).iterate_names())
+        return sorted({name for name, suffix in names if suffix in _SUFFIXES})
     return []
 
 
-def delete_decision_files(paths: Iterable[Path]) -> None:
-    for path in paths:
+def delete_decision_files(directory: Directory, names: Iterable[str]) -> None:
+    for name in names:
         for suffix in _SUFFIXES:
-            path.with_suffix(suffix).unlink(missing_ok=True)
+            (directory / _DIRECTORY_NAME).delete_file(name + suffix)
 
 
-def _read_decision_file(path: Path) -> DecisionFile:
+def _read_decision_file(directory: Directory, name: str) -> DecisionFile:
+    path = f"{directory / _DIRECTORY_NAME / name}"
     for suffix in _SUFFIXES:
-        if (content := read_checked_file(path.with_suffix(suffix))) is not None:
-            return decode_record(content, DecisionFile, DECISIONS_FORMAT_VERSION, str(path))
+        if (content := (directory / _DIRECTORY_NAME).read_checked_file(name + suffix)) is not None:
+            return decode_record(content, DecisionFile, DECISIONS_FORMAT_VERSION, path)
     raise InvalidInputError(
         f"{path}{_SUFFIXES[0]} and its copy are missing or corrupt, so the backup lacks decisions "
         "that it has confirmed; delete both files to continue without those"
@@ -161,9 +149,10 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
     )
 
 
-def read_backup(directory: Path, paths: Iterable[Path] | None = None) -> BackupIndex:
-    """Return the index with the decisions of `paths`, by default all. Hold the backup's lock."""
+def read_backup(directory: Directory, names: Iterable[str] | None = None) -> BackupIndex:
+    """Return the index with the decisions of `names`, by default all. Hold the backup's lock."""
     index = read_backup_index(directory)
-    files = map(_read_decision_file, list_decision_files(directory) if paths is None else paths)
+    names = list_decision_files(directory) if names is None else names
+    files = (_read_decision_file(directory, name) for name in names)
     # Those of an earlier cluster are in the index, or its restore has undeleted their part types.
     return add_decisions(index, (f for f in files if f.cluster_id == get_cluster_id(index.cluster)))

@@ -25,7 +25,8 @@ def write_pack(blobs: BlobStore, sizes: Mapping[str, int]) -> None:
     Raises InsufficientSpaceError, or MissingBlobError if one of them is absent or corrupt.
     """
     header = encode_pack_header(sizes)
-    check_spare_space(blobs.directory, len(header) + sum(sizes.values()))
+    if blobs.files.path is not None:
+        check_spare_space(blobs.directory, len(header) + sum(sizes.values()))
     with contextlib.closing(blobs.create_writer()) as writer:
         writer.write(header)
         for digest, size in sizes.items():
@@ -38,7 +39,7 @@ def write_pack(blobs: BlobStore, sizes: Mapping[str, int]) -> None:
         trigger_failpoint("pack-before-commit")
         name = writer.commit()
     trigger_failpoint("pack-before-install")
-    blobs.packs.install_pack(blobs.get_path(name))
+    blobs.install_pack(name)
     trigger_failpoint("pack-after-install")
     for index, digest in enumerate(sizes):
         blobs.delete(digest)

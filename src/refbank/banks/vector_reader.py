@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import io
 import itertools
 import os
 from contextlib import closing
@@ -201,6 +202,7 @@ class VectorReader:
             start, stop = bounds[index : index + 2]
             header = _encode_header(int(row_counts[owner := owners[start]]), self.dimension)
             with closing(self._blobs.open_blob(digests[owner].tobytes().hex())) as file:
+                assert isinstance(file.file, io.FileIO)
                 is_intact = file.read_range(0, len(header)) == header and _copy_records(
                     file.file.fileno(),
                     file.offset + len(header),

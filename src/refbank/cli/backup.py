@@ -1,4 +1,4 @@
-"""`refbank backup`: copies a cluster's versions and decisions to a directory."""
+"""`refbank backup`: copies a cluster's versions and decisions to a directory or to S3."""
 
 from __future__ import annotations
 
@@ -18,21 +18,36 @@ from refbank.cli.backup_pass import BackupPass
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import print_json, print_table
 from refbank.errors import ConflictError, InvalidInputError
+from refbank.storage.directories import Directory, LocalDirectory
 from refbank.system.files import check_file_owner
+from refbank.system.paths import check_local_path
 
 _LOCK_POLL_SECONDS = 0.2
 
-BackupArgument = Annotated[Path, typer.Argument(help="Backup directory.")]
+BackupArgument = Annotated[str, typer.Argument(help="Backup directory, or s3://BUCKET/PREFIX.")]
+
+
+def open_backup_directory(target: str) -> Directory:
+    if not target.lower().startswith("s3://"):
+        check_local_path(target, "target", alternative="s3:// URLs")
+        return LocalDirectory(Path(target))
+    try:
+        from refbank.storage.s3.directory import S3Directory
+    except ImportError as error:
+        raise InvalidInputError(
+            f"an s3:// target needs boto3 ({error}); install refbank with the extra [s3]"
+        ) from error
+    return S3Directory.open_url(target)
 
 
 @contextlib.contextmanager
-def wait_for_lock(directory: Path, *, is_shared: bool = False) -> Iterator[None]:
+def wait_for_lock(directory: Directory, *, is_shared: bool = False) -> Iterator[None]:
     """Like `lock_backup`, but wait while a follower runs, which releases it between passes."""
     with contextlib.ExitStack() as stack:
         is_waiting = False
         while True:
-            if (is_followed := has_follower(directory)) and not is_shared:
-                check_file_owner(directory / INDEX_NAME)  # The follower must read the new files.
+            if (is_followed := has_follower(directory)) and not is_shared and directory.path:
+                check_file_owner(directory.path / INDEX_NAME)  # The follower reads the new files.
             try:
                 stack.enter_context(lock_backup(directory, is_shared=is_shared))
                 break
@@ -55,7 +70,7 @@ def print_index(index: BackupIndex, as_json: bool) -> None:
 
 
 def run_backup_command(
-    directory: BackupArgument,
+    target: BackupArgument,
     follow: Annotated[
         bool, typer.Option("--follow", help="Keep running, and copy each change as it happens.")
     ] = False,
@@ -69,6 +84,7 @@ def run_backup_command(
     as_json: JsonOption = False,
 ) -> None:
     """Copy a running cluster's versions and decisions. A later run copies only what is new."""
+    directory = open_backup_directory(target)
     if follow:
         if verify or prune_deleted or as_json:
             raise InvalidInputError(

@@ -16,6 +16,7 @@ from refbank.cli.options import open_client
 from refbank.client.backup_decisions import ClusterView, DecisionCopier
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, NotFoundError, RefbankError, UnavailableError
+from refbank.storage.directories import Directory
 
 _POLL_INTERVAL_SECONDS = 0.1
 _MIN_PAUSE_SECONDS = 2.0  # between passes, in which a restore or another backup gets the lock
@@ -24,7 +25,9 @@ _PAUSE_SECONDS_PER_PART_TYPE = 0.01
 
 
 class _Follower:
-    def __init__(self, client: Client, directory: Path, config: Path, follower_id: str) -> None:
+    def __init__(
+        self, client: Client, directory: Directory, config: Path, follower_id: str
+    ) -> None:
         self._client, self._directory, self._config = client, directory, config
         self._follower_id, self.copier = follower_id, DecisionCopier(directory, follower_id)
         self._copied_view: ClusterView | None = None  # at the start of the last successful pass
@@ -80,7 +83,7 @@ class _Follower:
             self._printed_error = message
 
 
-def follow_cluster(directory: Path, config: Path) -> None:
+def follow_cluster(directory: Directory, config: Path) -> None:
     """Run until SIGTERM or SIGINT. Raises an error that no retry can end."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (

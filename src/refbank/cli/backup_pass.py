@@ -64,8 +64,8 @@ from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.directories import Directory
 from refbank.storage.packs import PackIndex, decode_digests, encode_digests
-from refbank.system.files import read_checked_file
 
 # A follower reads a part type's whole history only once in this many versions, to pack it.
 _COMPACTION_VERSION_COUNT = 256
@@ -97,10 +97,12 @@ def read_authority_digest(config: Path) -> str | None:
     return None if path is None else compute_authority_digest(path)
 
 
-def read_backup_with_warning(directory: Path, paths: Sequence[Path] | None = None) -> BackupIndex:
+def read_backup_with_warning(
+    directory: Directory, names: Sequence[str] | None = None
+) -> BackupIndex:
     """Like `read_backup`, but report a fallback to the index's copy."""
-    index = read_backup(directory, paths)
-    if read_checked_file(directory / INDEX_NAME) is None:
+    index = read_backup(directory, names)
+    if directory.read_checked_file(INDEX_NAME) is None:
         print(
             f"warning: {directory / INDEX_NAME} is missing or corrupt; using {INDEX_COPY_NAME} of "
             f"{format_time(index.created_at)}",
@@ -166,7 +168,7 @@ def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) 
     with create_progress() as progress, contextlib.suppress(UnavailableError):
         for digest in progress.track(missing, description=f"packs of {part_type}"):
             download_missing_blob(client, part_type, blobs, digest)
-            blobs.packs.install_pack(blobs.get_path(digest))
+            blobs.install_pack(digest)
 
 
 def _copy_version(
@@ -250,7 +252,7 @@ def _map_part_types(
         pool.shutdown(cancel_futures=True)
 
 
-def _verify_deleted_entries(directory: Path, index: BackupIndex) -> None:
+def _verify_deleted_entries(directory: Directory, index: BackupIndex) -> None:
     """The cluster no longer has these part types, so their copies cannot be repaired."""
     failures = []
     for entry in index.deleted_entries:
@@ -270,7 +272,7 @@ class BackupPass:
     """The caller holds the backup's lock."""
 
     client: Client
-    directory: Path
+    directory: Directory
     config: Path
     _: KW_ONLY
     verify: bool = False
@@ -380,9 +382,9 @@ class BackupPass:
     ) -> BackupIndex:
         """Copy the cluster and replace the index. Fails if `tombstones` are no longer current."""
         client, directory, created_at = self.client, self.directory, time.time()
-        paths, stored = list_decision_files(directory), None
+        decision_names, stored = list_decision_files(directory), None
         if has_backup_index(directory):
-            stored = read_backup_with_warning(directory, paths)
+            stored = read_backup_with_warning(directory, decision_names)
         # After the decision files, so that the cluster has all that they have.
         identity, credentials = client.fetch_cluster_identity(), tuple(client.list_credentials())
         part_types = {item.name: item for item in client.list_part_types(from_quorum=True)}
@@ -447,7 +449,7 @@ class BackupPass:
         trigger_failpoint("backup-before-index")
         write_backup_index(directory, index)
         trigger_failpoint("backup-after-index")
-        delete_decision_files(paths)
+        delete_decision_files(directory, decision_names)
         if position is not None:
             self._confirm_backup(position)
         for cleanup in cleanups:

@@ -41,7 +41,7 @@ COMMANDS = {
     "audit": ("audit:list_audit_entries", "List who decided what, when and why."),
     "credential": ("credential:application", "Issue, list and revoke credentials."),
     "simulate": ("simulate:run_simulate_command", "Drive a cluster with a synthetic fleet."),
-    "backup": ("backup:run_backup_command", "Copy a running cluster's data to a directory."),
+    "backup": ("backup:run_backup_command", "Copy a cluster's data to a directory or to S3."),
     "restore": ("restore:run_restore_command", "Load a backup into an empty cluster."),
 }
 # These run nodes, fork, or call `pread` from a kernel.

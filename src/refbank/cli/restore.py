@@ -19,6 +19,7 @@ from refbank.banks.backup import (
     BackupIndex,
     list_entry_blobs,
     open_backup_blobs,
+    open_local_backup,
     open_record_blobs,
     read_all_records,
     read_all_removals,
@@ -28,7 +29,7 @@ from refbank.banks.backup import (
 from refbank.banks.store import PartTypeStore, list_stored_shard_blobs, read_manifest
 from refbank.banks.verify import verify_shards
 from refbank.banks.version_numbers import compute_unused_version
-from refbank.cli.backup import BackupArgument, print_index, wait_for_lock
+from refbank.cli.backup import BackupArgument, open_backup_directory, print_index, wait_for_lock
 from refbank.cli.backup_pass import (
     find_manifest,
     has_version,
@@ -55,6 +56,7 @@ from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import get_part_type_name, infer_ends_credentials
 from refbank.protocol.records import LedgerRecord, apply_records
 from refbank.storage.blobs import BlobStore, MissingBlobError
+from refbank.storage.directories import Directory
 from refbank.system.cores import count_available_cores
 
 _CONCURRENT_UPLOAD_COUNT = 4
@@ -83,7 +85,7 @@ def _has_valid_shards(blobs: BlobStore, digest: str) -> bool:
         return False
 
 
-async def _upload_version(restore: RestoreClient, directory: Path, entry: BackupEntry) -> None:
+async def _upload_version(restore: RestoreClient, directory: Directory, entry: BackupEntry) -> None:
     name, (permanent, recomputable) = entry.part_type.name, list_entry_blobs(directory, entry)
     blobs = open_backup_blobs(directory, name, entry.part_type.part_type_id)
     if entry.digest and not await asyncio.to_thread(_has_valid_shards, blobs, entry.digest):
@@ -101,14 +103,14 @@ async def _upload_version(restore: RestoreClient, directory: Path, entry: Backup
             for digest in remaining:
                 is_intact = await restore.upload_blob(name, blobs, digest) == digest
                 if not is_intact and digest not in recomputable:
-                    raise InvalidInputError(f"blob {digest} in {blobs.directory} is corrupt")
+                    raise InvalidInputError(f"blob {digest} in {blobs.files} is corrupt")
 
         await gather_or_cancel(upload_remaining() for _ in range(_CONCURRENT_UPLOAD_COUNT))
 
 
 async def _restore_part_type_records(
     restore: RestoreClient,
-    directory: Path,
+    directory: Directory,
     entry: BackupEntry,
     records: Sequence[LedgerRecord],
     old_directories: Sequence[Path] = (),
@@ -116,9 +118,11 @@ async def _restore_part_type_records(
     """Upload the patches of all of the entry's current records, and add `records`."""
     name, latest = entry.part_type.name, dict[str, LedgerRecord]()
     apply_records(latest, await asyncio.to_thread(read_all_records, directory, entry))
-    for record in (record for record in latest.values() if record.blob):
+    blob_records = [record for record in latest.values() if record.blob]
+    if blob_records:  # Opening creates a directory, and the backup may be read-only.
         blobs = open_record_blobs(directory, entry.part_type)
         blobs.keeps_corrupt_files = True
+    for record in blob_records:
         try:
             paths = old_directories if blobs.find_missing([digest := str(record.blob)]) else ()
             source = find_old_blob(paths, entry, digest) or blobs
@@ -130,7 +134,7 @@ async def _restore_part_type_records(
 
 
 async def _repeat_records(
-    config: ClientConfig, directory: Path, entries: Sequence[BackupEntry]
+    config: ClientConfig, directory: Directory, entries: Sequence[BackupEntry]
 ) -> None:
     async with open_restore_client(config) as restore:
         for entry in entries:
@@ -168,7 +172,7 @@ async def _restore_records(
 async def _restore_entries(
     client: Client,
     config: ClientConfig,
-    directory: Path,
+    directory: Directory,
     entries: Sequence[BackupEntry],
     credentials: Sequence[Credential],
     tombstones: Sequence[Tombstone],
@@ -195,7 +199,8 @@ async def _restore_entries(
                 restore, directory, entry, entry.records, old_directories
             )
             if entry.digest is not None:
-                await _upload_version(restore, directory, entry)
+                with open_local_backup(directory, entry) as local_directory:
+                    await _upload_version(restore, local_directory, entry)
                 await restore.restore_head(part_type.name, entry.digest, entry.channel)
             elif entry.channel.policy == "manual":
                 await asyncio.to_thread(
@@ -214,7 +219,7 @@ def _add_removals(client: Client, entries: Sequence[BackupEntry]) -> None:
             client.wait_until_retracted(name, contribution_ids, _PUBLICATION_TIMEOUT_SECONDS)
 
 
-def _repeat_policy(client: Client, directory: Path, entry: BackupEntry) -> None:
+def _repeat_policy(client: Client, directory: Directory, entry: BackupEntry) -> None:
     """A change that the backup lacks is a later one. Revisions of two histories do not compare."""
     name, stored = entry.part_type.name, entry.channel
     if (
@@ -255,7 +260,9 @@ async def _resume_promotions(
     return [channel.part_type for channel in channels if channel.is_suspended]
 
 
-def _restore_decisions(client: Client, directory: Path, config: Path, index: BackupIndex) -> None:
+def _restore_decisions(
+    client: Client, directory: Directory, config: Path, index: BackupIndex
+) -> None:
     """Repeat the backup's decisions on a running cluster. No part type is created or deleted."""
     identity = client.fetch_cluster_identity()
     if index.cluster and classify_cluster(index.cluster, identity) == "foreign":
@@ -316,7 +323,7 @@ def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
     return msgspec.structs.replace(entry, version=head.version, digest=head.digest)
 
 
-def _read_heads(directory: Path, entries: Sequence[BackupEntry]) -> list[Manifest]:
+def _read_heads(directory: Directory, entries: Sequence[BackupEntry]) -> list[Manifest]:
     return [
         read_manifest(
             open_backup_blobs(directory, e.part_type.name, e.part_type.part_type_id), e.digest
@@ -327,7 +334,7 @@ def _read_heads(directory: Path, entries: Sequence[BackupEntry]) -> list[Manifes
 
 
 def _compute_first_version(
-    directory: Path, stored: BackupIndex, restored: BackupIndex, cluster_now: float
+    directory: Directory, stored: BackupIndex, restored: BackupIndex, cluster_now: float
 ) -> int:
     """Return a number above every version that the backup suggests.
 
@@ -389,7 +396,7 @@ def _select_successor_ids(index: BackupIndex, skipped: Sequence[str]) -> list[st
 
 
 def run_restore_command(
-    directory: BackupArgument,
+    target: BackupArgument,
     keep_credentials: Annotated[
         bool,
         typer.Option("--keep-credentials", help="Accept a cluster on which old tokens are valid."),
@@ -420,6 +427,7 @@ def run_restore_command(
     as_json: JsonOption = False,
 ) -> None:
     """Load a backup into an empty cluster. An interrupted restore can be run again."""
+    directory = open_backup_directory(target)
     read_backup_index(directory)  # raises before a lock file is created in a mistyped directory
     if decisions_only and (keep_credentials or revoke or undelete or skip or old_data_directory):
         raise InvalidInputError("--decisions-only excludes the options of a whole restore")
@@ -455,7 +463,8 @@ def run_restore_command(
             ):
                 raise ConflictError(f"the cluster is not empty: it has part_type={name!r}")
         for entry in remaining.values():
-            list_entry_blobs(directory, entry, verify=True)  # raises before any change
+            with open_local_backup(directory, entry) as local_directory:
+                list_entry_blobs(local_directory, entry, verify=True)  # raises before any change
         settings = read_config_file(config, ClientConfig)
         if remaining or revoke or not index.entries:
             credentials = _select_credentials(

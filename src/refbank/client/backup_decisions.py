@@ -6,7 +6,6 @@ import asyncio
 import contextlib
 import socket
 import time
-from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 from refbank.banks.backup import BackupEntry, BackupIndex, has_backup_index
@@ -26,6 +25,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.ledger import Removal
 from refbank.protocol.limits import MAX_TEXT_LENGTH
 from refbank.protocol.records import LedgerRecord
+from refbank.storage.directories import Directory
 
 _POLL_INTERVAL_SECONDS = 0.2
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
@@ -51,9 +51,9 @@ class DecisionCopier:
     """Runs on the event loop of a client of its own. The thread of the passes calls `set_index`,
     sets `pass_error`, and reads `view` and `error`."""
 
-    def __init__(self, directory: Path, follower_id: str) -> None:
+    def __init__(self, directory: Directory, follower_id: str) -> None:
         self._directory, self._follower_id = directory, follower_id
-        self._location = _convert_to_text(f"{socket.gethostname()}:{directory.absolute()}")
+        self._location = _convert_to_text(f"{socket.gethostname()}:{directory.resolve_address()}")
         self._cluster_id: str | None = None
         self._entries: dict[str, BackupEntry] = {}  # by name
         self._stored_ids: dict[

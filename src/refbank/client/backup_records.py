@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-from pathlib import Path
 
 from refbank.banks.backup import open_record_blobs
 from refbank.client.async_client import AsyncClient
@@ -12,6 +11,7 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import PartType
 from refbank.protocol.records import LedgerRecord
 from refbank.storage.blobs import BlobStore
+from refbank.storage.directories import Directory
 
 
 async def _download_blob(client: AsyncClient, name: str, blobs: BlobStore, digest: str) -> None:
@@ -21,7 +21,11 @@ async def _download_blob(client: AsyncClient, name: str, blobs: BlobStore, diges
 
 
 async def copy_records(
-    client: AsyncClient, directory: Path, part_type: PartType, version: int, verify: bool = False
+    client: AsyncClient,
+    directory: Directory,
+    part_type: PartType,
+    version: int,
+    verify: bool = False,
 ) -> list[LedgerRecord]:
     """Return the records that `version` lacks, once the backup has the patches of all records."""
     try:

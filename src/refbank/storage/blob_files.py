@@ -12,8 +12,6 @@ from blake3 import blake3
 
 from refbank.system.files import is_media_error
 
-_READ_BYTES = 2**20
-
 
 @contextmanager
 def suppress_media_errors() -> Iterator[None]:
@@ -28,11 +26,12 @@ def suppress_media_errors() -> Iterator[None]:
 class BlobFile:
     """For one thread. Its bytes are not verified. It outlives the deletion of its file."""
 
-    file: io.FileIO
+    file: io.RawIOBase
     offset: int
     size: int
     pack_name: str | None  # None for a loose blob
     translate_errors: Callable[[], AbstractContextManager[None]] = nullcontext  # around each read
+    chunk_bytes: int = 2**20
 
     @classmethod
     def open_file(cls, path: str, pack_name: str | None = None) -> BlobFile:
@@ -61,8 +60,8 @@ class BlobFile:
                 buffer = buffer[count:]
 
     def read_chunks(self) -> Iterator[bytes]:
-        for start in range(0, self.size, _READ_BYTES):
-            if chunk := self.read_range(start, _READ_BYTES):
+        for start in range(0, self.size, self.chunk_bytes):
+            if chunk := self.read_range(start, self.chunk_bytes):
                 yield chunk
 
     def compute_digest(self) -> str:

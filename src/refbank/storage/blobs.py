@@ -24,15 +24,10 @@ from blake3 import blake3
 from refbank.errors import UnavailableError
 from refbank.protocol.limits import validate_digest
 from refbank.storage.blob_files import BlobFile, suppress_media_errors
+from refbank.storage.directories import Directory, LocalDirectory, delete_partial_files
 from refbank.storage.disk_reserve import check_blob_space
 from refbank.storage.packs import Digests, Packs, encode_digests
-from refbank.system.files import (
-    AtomicFile,
-    create_directory,
-    delete_unused_file,
-    is_media_error,
-    sync_directory,
-)
+from refbank.system.files import is_media_error
 
 T = TypeVar("T")
 
@@ -77,14 +72,13 @@ async def run_with_blobs(
 class BlobWriter:
     """Writes one blob. Always call `close`, with or without `commit`."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._file = AtomicFile(directory)
+    def __init__(self, files: Directory) -> None:
+        self._directory, self._file = files.path, files.create_file()
         self._hasher, self._unchecked_bytes = blake3(), 0
 
     def write(self, chunk: bytes | memoryview) -> None:
         self._unchecked_bytes += (byte_count := memoryview(chunk).nbytes)
-        if self._unchecked_bytes >= _SPACE_CHECK_BYTES:
+        if self._unchecked_bytes >= _SPACE_CHECK_BYTES and self._directory is not None:
             check_blob_space(self._directory, byte_count)
             self._unchecked_bytes = 0
         self._hasher.update(chunk)
@@ -95,7 +89,7 @@ class BlobWriter:
         digest = self._hasher.hexdigest()
         if expected_digest not in (None, digest):
             raise UnavailableError(f"received digest {digest}; expected {expected_digest}")
-        self._file.commit(self._directory / digest, syncs_directory=syncs_directory)
+        self._file.commit_as(digest, syncs_directory=syncs_directory)
         return digest
 
     def close(self) -> None:
@@ -103,12 +97,19 @@ class BlobWriter:
 
 
 class BlobStore:
-    def __init__(self, directory: Path) -> None:
-        create_directory(directory)
-        self.directory = directory
-        self.packs, self._prefix = Packs(directory / "packs"), f"{directory}{os.sep}"
+    def __init__(self, directory: Path | Directory) -> None:
+        files = LocalDirectory(directory) if isinstance(directory, Path) else directory
+        files.create_directory()
+        self.files, self.packs = files, Packs(files / "packs")
+        self._prefix = None if files.path is None else f"{files.path}{os.sep}"
         self.keeps_corrupt_files = False  # for a backup that is restored, which may be read-only
         self._corrupt_digests: list[str] = []  # Without a GIL, threads could lower a counter.
+
+    @property
+    def directory(self) -> Path:
+        """Only a backup's store may lack one."""
+        assert self.files.path is not None
+        return self.files.path
 
     @property
     def corrupt_count(self) -> int:
@@ -126,9 +127,9 @@ class BlobStore:
 
     def open_blob(self, digest: str) -> BlobFile:
         """Raises MissingBlobError. A pack is installed before its loose copies are deleted."""
-        path, file = self._prefix + validate_digest(digest), None
+        digest, file = validate_digest(digest), None
         with suppress(FileNotFoundError), self._translate_media_errors(digest, None):
-            file = None if self._is_unreadable(digest) else BlobFile.open_file(path)
+            file = None if self._is_unreadable(digest) else self.files.open_file(digest)
         if (file := file or self.packs.open_blob(digest)) is None:
             raise MissingBlobError(digest)
         file.translate_errors = functools.partial(
@@ -138,16 +139,18 @@ class BlobStore:
 
     def measure_loose_blob(self, digest: str) -> int | None:
         with suppress(FileNotFoundError), suppress_media_errors():
-            size = os.stat(self._prefix + validate_digest(digest)).st_size
+            size = self.files.measure_file(validate_digest(digest))
             return None if self._is_unreadable(digest) else size
         return None
 
     def _is_unreadable(self, digest: str) -> bool:
         """Read a marked loose copy again. Delete the marker if the copy is intact by now."""
+        if self._prefix is None:  # Only a file system reports media errors.
+            return False
         marker = self._prefix + digest + _UNREADABLE_SUFFIX
         if not os.access(marker, os.F_OK):
             return False
-        with suppress_media_errors(), closing(BlobFile.open_file(self._prefix + digest)) as file:
+        with suppress_media_errors(), closing(self.files.open_file(digest)) as file:
             if file.compute_digest() == digest:
                 with suppress(OSError):
                     os.unlink(marker)
@@ -203,18 +206,22 @@ class BlobStore:
 
     def list_digests(self) -> list[str]:
         """Return the loose blobs."""
-        return [name for name in os.listdir(self.directory) if len(name) == 64]
+        return [name for name in self.files.iterate_names() if len(name) == 64]
 
     def list_digests_compactly(self) -> Digests:
         """Like `list_digests`, in 32 bytes each: a store of an older release can have millions."""
         batches, is_digest = [encode_digests([])], re.compile("[0-9a-f]{64}").fullmatch
-        with os.scandir(self.directory) as entries:
-            while names := [item.name for item in itertools.islice(entries, _LISTING_BATCH_SIZE)]:
-                batches.append(encode_digests(list(filter(is_digest, names))))
+        remaining = self.files.iterate_names()
+        while names := list(itertools.islice(remaining, _LISTING_BATCH_SIZE)):
+            batches.append(encode_digests(list(filter(is_digest, names))))
         return np.concatenate(batches)
 
     def create_writer(self) -> BlobWriter:
-        return BlobWriter(self.directory)
+        return BlobWriter(self.files)
+
+    def install_pack(self, digest: str) -> None:
+        """Turn a verified loose blob into a pack."""
+        self.packs.install_pack(self.files, validate_digest(digest))
 
     def write(self, chunks: Iterable[bytes | memoryview], *, syncs_directory: bool = True) -> str:
         """Store the concatenation of `chunks` (byte buffers) durably; return its digest."""
@@ -265,13 +272,13 @@ class BlobStore:
 
     def delete(self, digest: str) -> None:
         """Delete the loose copy."""
-        delete_unused_file(path := self.get_path(digest))
-        delete_unused_file(path.with_suffix(_UNREADABLE_SUFFIX))
+        self.files.delete_file(validate_digest(digest))
+        self.files.delete_file(digest + _UNREADABLE_SUFFIX)
 
     def delete_duplicates(self, digests: Sequence[str]) -> None:
         """Delete the loose copy of each blob that has an intact one in a pack."""
         if digests:  # The pack's writer may have crashed before its sync.
-            sync_directory(self.packs.directory)
+            self.packs.sync_directory()
         for digest in digests:
             if (file := self.packs.open_blob(digest)) is not None:
                 with closing(file), suppress(CorruptBlobError):
@@ -280,8 +287,7 @@ class BlobStore:
 
     def delete_partial_files(self) -> None:
         """Remove what a crash left. No writer may be open."""
-        for path in self.directory.glob(f"*{AtomicFile.SUFFIX}"):
-            delete_unused_file(path)
+        delete_partial_files(self.files)
 
     def _check_digest(self, digest: str, found_digest: str, file: BlobFile) -> None:
         if found_digest != digest:

@@ -23,11 +23,8 @@ from numpy.typing import NDArray
 from refbank.errors import InvalidInputError
 from refbank.formats import check_format_version
 from refbank.storage.blob_files import BlobFile, suppress_media_errors
-from refbank.system.files import (
-    delete_unused_file,
-    replace_file,
-    sync_directory,
-)
+from refbank.storage.directories import Directory
+from refbank.system.files import sync_directory
 
 PACK_FORMAT_VERSION = 1
 MAX_PACK_BLOB_COUNT = 2048
@@ -69,14 +66,14 @@ def encode_pack_header(sizes: Mapping[str, int]) -> bytes:
     return b"".join(parts)
 
 
-def _read_entries(path: str, *, trusts_count: bool) -> bytes | None:
+def _read_entries(files: Directory, name: str, *, trusts_count: bool) -> bytes | None:
     """Return None if the header is unreadable."""
-    with suppress_media_errors(), contextlib.closing(BlobFile.open_file(path)) as file:
+    with suppress_media_errors(), contextlib.closing(files.open_file(name)) as file:
         count = _HEADER.unpack(file.read_range(0, _HEADER.size).ljust(_HEADER.size))[2]
         count = min(count, MAX_PACK_BLOB_COUNT) if trusts_count else MAX_PACK_BLOB_COUNT
         content = file.read_range(_HEADER.size, _ENTRY.size * count)
         return content[: len(content) - len(content) % _ENTRY.size]
-    return None if trusts_count else _read_entries(path, trusts_count=True)
+    return None if trusts_count else _read_entries(files, name, trusts_count=True)
 
 
 def _get_entry_digests(entries: bytes) -> Digests:
@@ -128,10 +125,14 @@ class PackIndex:
 class Packs:
     """Thread-safe. Every method blocks."""
 
-    def __init__(self, directory: Path) -> None:
-        self.directory = directory
-        self._prefix, self._lock = f"{directory}{os.sep}", threading.Lock()
+    def __init__(self, files: Directory) -> None:
+        self._files, self._lock = files, threading.Lock()
         self._index, self._file_names = PackIndex.create_empty(), set[str]()
+
+    @property
+    def directory(self) -> Path:
+        assert self._files.path is not None
+        return self._files.path
 
     @property
     def loss_count(self) -> int:
@@ -141,10 +142,10 @@ class Packs:
         return self.directory / (name + _SUFFIX)
 
     def _read_damaged_entries(self, name: str) -> dict[str, tuple[int, int]]:
-        path = self._prefix + name + _DAMAGED_SUFFIX
-        if (content := _read_entries(path, trusts_count=False)) is None:
+        file_name = name + _DAMAGED_SUFFIX
+        if (content := _read_entries(self._files, file_name, trusts_count=False)) is None:
             return {}
-        entries, file_size = _ENTRY.iter_unpack(content), os.stat(path).st_size
+        entries, file_size = _ENTRY.iter_unpack(content), self._files.measure_file(file_name)
         return {d.hex(): (start, size) for d, start, size in entries if start + size <= file_size}
 
     def _load_changes(self, file_names: set[str]) -> PackIndex:
@@ -165,7 +166,7 @@ class Packs:
         with self._lock:
             while True:
                 try:
-                    file_names = set(os.listdir(self.directory))
+                    file_names = set(self._files.iterate_names())
                 except FileNotFoundError:
                     file_names = set()
                 unreadable = (name for name, entries in self._index.damaged.items() if not entries)
@@ -178,7 +179,7 @@ class Packs:
 
     def list_blobs(self, name: str) -> Digests:
         """Return the blobs of an undamaged pack in their order. Raises FileNotFoundError."""
-        if (entries := _read_entries(self._prefix + name + _SUFFIX, trusts_count=True)) is None:
+        if (entries := _read_entries(self._files, name + _SUFFIX, trusts_count=True)) is None:
             self.mark_damaged(name)
             raise FileNotFoundError(
                 f"{self.get_path(name)} was unreadable, and is marked as damaged"
@@ -187,7 +188,7 @@ class Packs:
 
     def _open_entry(self, name: str, entry_index: int, digest: bytes) -> BlobFile | None:
         with suppress_media_errors(), contextlib.ExitStack() as stack:
-            file = BlobFile.open_file(self._prefix + name + _SUFFIX, name)
+            file = self._files.open_file(name + _SUFFIX, name)
             stack.callback(file.close)
             entry = file.read_range(_HEADER.size + _ENTRY.size * entry_index, _ENTRY.size)
             stored_digest, offset, size = _ENTRY.unpack(entry.ljust(_ENTRY.size))
@@ -201,7 +202,7 @@ class Packs:
     def _open_indexed_blob(self, index: PackIndex, digest: str) -> BlobFile | None:
         if digest in index.numbers:
             with suppress_media_errors():
-                return BlobFile.open_file(self._prefix + digest + _SUFFIX, digest)
+                return self._files.open_file(digest + _SUFFIX, digest)
             self.mark_damaged(digest)
         raw_digest = bytes.fromhex(digest)
         key = compute_keys(np.frombuffer(raw_digest, DIGEST_DTYPE))[0]
@@ -212,7 +213,7 @@ class Packs:
         for name, entries in index.damaged.items():
             if digest in entries:
                 with suppress_media_errors(), contextlib.ExitStack() as stack:
-                    file = BlobFile.open_file(self._prefix + name + _DAMAGED_SUFFIX, name)
+                    file = self._files.open_file(name + _DAMAGED_SUFFIX, name)
                     stack.callback(file.close)
                     file.offset, file.size = entries[digest]
                     if file.compute_digest() == digest:
@@ -233,24 +234,30 @@ class Packs:
 
     def create_directory(self) -> None:
         """Unlike `files.create_directory`, this never revives a deleted parent."""
-        self.directory.mkdir(0o700, exist_ok=True)
-        sync_directory(self.directory.parent)
+        if (path := self._files.path) is not None:
+            path.mkdir(0o700, exist_ok=True)
+            sync_directory(path.parent)
 
-    def install_pack(self, path: Path) -> None:
-        """Move the verified, durable blob at `path` into the directory."""
-        with path.open("rb") as file:
-            magic, format_version, _ = _HEADER.unpack(file.read(_HEADER.size).ljust(_HEADER.size))
+    def sync_directory(self) -> None:
+        if (path := self._files.path) is not None:
+            sync_directory(path)
+
+    def install_pack(self, source: Directory, name: str) -> None:
+        """Move the verified, durable blob `name` from `source` into the directory."""
+        with contextlib.closing(source.open_file(name)) as file:
+            header = file.read_range(0, _HEADER.size)
+        magic, format_version, _ = _HEADER.unpack(header.ljust(_HEADER.size))
         if magic != _MAGIC:
-            raise InvalidInputError(f"blob {path.name} is not a pack")
-        check_format_version(format_version, PACK_FORMAT_VERSION, f"pack {path.name}")
+            raise InvalidInputError(f"blob {name} is not a pack")
+        check_format_version(format_version, PACK_FORMAT_VERSION, f"pack {name}")
         self.create_directory()
-        replace_file(path, self.get_path(path.name))
+        source.move_file(name, self._files, name + _SUFFIX)
 
     def mark_damaged(self, name: str) -> None:
         """The new name is unique, so that deleting an earlier damaged copy cannot affect it."""
         damaged_name = f"{name}-{secrets.token_hex(4)}{_DAMAGED_SUFFIX}"
         with contextlib.suppress(FileNotFoundError):
-            replace_file(self.get_path(name), self.directory / damaged_name)
+            self._files.move_file(name + _SUFFIX, self._files, damaged_name)
 
     def delete_damaged(self, name: str) -> None:
-        delete_unused_file(self.directory / (name + _DAMAGED_SUFFIX))
+        self._files.delete_file(name + _DAMAGED_SUFFIX)

@@ -199,7 +199,7 @@ class AtomicFile:
 
     def __init__(self, directory: Path) -> None:
         descriptor, name = tempfile.mkstemp(dir=directory, suffix=self.SUFFIX)
-        self._path = Path(name)
+        self._directory, self._path = directory, Path(name)
         self._file = os.fdopen(descriptor, "wb", buffering=0)
         self._is_renamed = False
 
@@ -216,6 +216,9 @@ class AtomicFile:
         self._is_renamed = True
         if syncs_directory:
             sync_directory(path.parent)
+
+    def commit_as(self, name: str, *, syncs_directory: bool = True) -> None:
+        self.commit(self._directory / name, syncs_directory=syncs_directory)
 
     def discard(self) -> None:
         """Release the file. After `commit`, the published file stays."""
@@ -302,10 +305,19 @@ def check_file_owner(path: Path) -> None:
         )
 
 
+def add_checksum(content: bytes) -> bytes:
+    return blake3(content).hexdigest().encode() + b"\n" + content
+
+
+def remove_checksum(data: bytes) -> bytes | None:
+    """Return the argument of `add_checksum`, or None if `data` is corrupt."""
+    checksum, _, content = data.partition(b"\n")
+    return content if checksum == blake3(content).hexdigest().encode() else None
+
+
 def write_checked_file(path: Path, content: bytes, *, syncs_directory: bool = True) -> None:
     """Write `content` atomically, preceded by a line with its checksum."""
-    data = blake3(content).hexdigest().encode() + b"\n" + content
-    write_file_atomically(path, data, syncs_directory=syncs_directory)
+    write_file_atomically(path, add_checksum(content), syncs_directory=syncs_directory)
 
 
 def read_unless_damaged(path: Path) -> bytes | None:
@@ -322,10 +334,9 @@ def read_unless_damaged(path: Path) -> bytes | None:
 def read_checked_file(path: Path) -> bytes | None:
     """Return what `write_checked_file` wrote, or None if the file is absent or corrupt."""
     try:
-        checksum, _, content = (read_unless_damaged(path) or b"").partition(b"\n")
+        return remove_checksum(read_unless_damaged(path) or b"")
     except FileNotFoundError:
         return None
-    return content if checksum == blake3(content).hexdigest().encode() else None
 
 
 def check_suffix(path: Path, expected_suffix: str) -> None:

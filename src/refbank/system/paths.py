@@ -14,7 +14,7 @@ _TIME_PATTERN = re.compile(r"[^/\\:@]*\d\d:\d\d(?!\d)")
 _WINDOWS_PATTERN = re.compile(r"[A-Za-z]:|\\\\")
 
 
-def check_local_path(text: str, parameter: str) -> None:
+def check_local_path(text: str, parameter: str, *, alternative: str | None = None) -> None:
     """Raise InvalidInputError for a URL or host:path, which would become a local file's name."""
     if _WINDOWS_PATTERN.match(text):
         is_remote = sys.platform != "win32"
@@ -22,7 +22,8 @@ def check_local_path(text: str, parameter: str) -> None:
         is_remote = bool(_REMOTE_PATTERN.match(text)) and not _TIME_PATTERN.match(text)
     if is_remote:
         shown = re.sub(r"//[^/]*@", "//", text)  # A URL may contain a password.
+        supported = f"local paths and {alternative}" if alternative else "local paths"
         raise InvalidInputError(
-            f"{parameter}={shown!r} is a URL or a path on another machine, but only local paths "
+            f"{parameter}={shown!r} is a URL or a path on another machine, but only {supported} "
             "are supported; mount that location, or begin a local name with ./"
         )

@@ -14,6 +14,7 @@ from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.transport import Transport
 from refbank.replication.hedged_reads import SourceRates, read_hedged
 from refbank.storage.blobs import BlobWriter
+from refbank.storage.directories import LocalDirectory
 
 SIZE_HEADER = "Refbank-Blob-Bytes"  # not Content-Length, since a corrupt blob ends early
 _TRANSFER_TIMEOUT_SECONDS, _IDLE_TIMEOUT_SECONDS = 3600.0, 60.0
@@ -60,7 +61,7 @@ async def write_blob(
 
     async with aclosing(read_hedged(read_source, urls, 0, rates)) as chunks:
         buffer = bytearray(await anext(chunks, b""))  # A source may lack the blob.
-        with closing(await asyncio.to_thread(BlobWriter, directory)) as writer:
+        with closing(await asyncio.to_thread(BlobWriter, LocalDirectory(directory))) as writer:
             async for chunk in chunks:
                 buffer += chunk
                 if len(buffer) >= _WRITE_BYTES:

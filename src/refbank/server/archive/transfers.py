@@ -85,7 +85,7 @@ class BlobFetcher:
     async def install_pack(self, digest: str, source_id: str | None = None) -> None:
         await self.fetch_blobs([digest], source_id)
         with suppress(FileNotFoundError):  # It is installed already.
-            await asyncio.to_thread(self._blobs.packs.install_pack, self._blobs.get_path(digest))
+            await asyncio.to_thread(self._blobs.install_pack, digest)
 
     async def _copy_listed_packs(self, summaries: list[PackSummary], source_id: str | None) -> None:
         remaining = iter(await asyncio.to_thread(select_missing_packs, self._blobs, summaries))

@@ -13,6 +13,7 @@ import numpy as np
 
 from refbank.banks.backup import list_entry_blobs, read_all_removals
 from refbank.banks.backup_decisions import read_backup
+from refbank.storage.directories import LocalDirectory
 from refbank.testing.backup_follower import run_backup_follower
 from refbank.testing.faults import audit, targets
 from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS as TIMEOUT
@@ -63,8 +64,10 @@ def interrupt_follower(
         audit.wait_until_resolved("restore", list_problems)
         follower.terminate()  # It unregisters, so later decisions do not wait for it.
         follower.wait(TIMEOUT)
-        for entry in read_backup(directory).entries:
-            list_entry_blobs(directory, entry, verify=True)
-            retracted_ids -= {item.target for item in read_all_removals(directory, entry)}
+        for entry in read_backup(LocalDirectory(directory)).entries:
+            list_entry_blobs(LocalDirectory(directory), entry, verify=True)
+            retracted_ids -= {
+                item.target for item in read_all_removals(LocalDirectory(directory), entry)
+            }
     if retracted_ids:
         raise audit.PromiseError("restore", f"the backup lacks the retractions of {retracted_ids}")

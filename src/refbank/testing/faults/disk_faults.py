@@ -19,6 +19,7 @@ from blake3 import blake3
 from refbank.protocol.ledger import LedgerChunk
 from refbank.quorum import compute_majority, compute_max_minority
 from refbank.server.cluster import keys
+from refbank.storage.directories import LocalDirectory
 from refbank.storage.packs import Packs, encode_digests
 from refbank.testing.directories import find_part_type_directory
 from refbank.testing.faults import audit, targets
@@ -316,7 +317,7 @@ def expect_repaired_disks(testbed: FaultTestbed) -> None:
             directory = find_part_type_directory(testbed.cluster.get_data_directory(index), name)
             paths = list(directory.rglob("?" * _DIGEST_LENGTH))
             # In this order, a blob that is being packed is in one of the two lists.
-            packs = Packs(directory / "blobs" / "packs")
+            packs = Packs(LocalDirectory(directory / "blobs" / "packs"))
             pack_index = packs.read_index()
             paths += map(packs.get_path, pack_index.names)
             problems += [f"{directory} has the damaged pack {pack}" for pack in pack_index.damaged]

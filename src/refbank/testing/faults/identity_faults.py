@@ -19,6 +19,7 @@ from refbank.client.sync_client import Client
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import AuthenticationError, UnavailableError
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
+from refbank.storage.directories import LocalDirectory
 from refbank.testing.faults import audit
 from refbank.testing.faults.disk_faults import replace_content, restart_with_empty_disks
 from refbank.testing.faults.membership_faults import add_plant_nodes
@@ -157,7 +158,7 @@ def _record_restore(
         create_unrecorded_client(testbed, testbed.voters, testbed.cluster.admin_token) as client,
         audit.require_success("restore", "listing the manifests"),
     ):
-        for entry in read_backup_index(backup_directory).entries:
+        for entry in read_backup_index(LocalDirectory(backup_directory)).entries:
             name = entry.part_type.name
             restore = events.Restore(
                 part_type=name,

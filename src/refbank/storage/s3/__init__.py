@@ -1,0 +1,1 @@
+"""A `Directory` in an S3 bucket. Importing its modules needs the extra [s3]."""

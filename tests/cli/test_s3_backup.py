@@ -99,7 +99,8 @@ def test_a_backup_is_packed_repaired_pruned_and_restored(
     cli.read_text("backup", target.url, "--prune-deleted")
     assert not [key for key in list_keys(target) if "deleted" in key]
     pack_key = next(key for key in list_keys(target) if key.endswith(".pack"))
-    target.bucket.write_object(pack_key, target.bucket.read_object(pack_key).content[:-1] + b"\xff")
+    content = target.bucket.read_object(pack_key).content
+    target.bucket.write_object(pack_key, content[:-1] + bytes([content[-1] ^ 0xFF]))
     target.bucket.write_object(f"plant 1/backup/{INDEX_NAME}", b"corrupt")
 
     with LocalCluster("new", 1) as restored:

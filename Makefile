@@ -3,6 +3,8 @@ PYTHON ?= python3
 PYTEST_ARGUMENTS ?=
 
 BIN := .venv/bin
+# Parallel targets share conda's package cache.
+CONDA_LOCK := flock Makefile
 # One for each core, within the memory; see tests/plugins/scheduling.py.
 WORKER_COUNT ?= auto
 PYTEST = $(BIN)/pytest --numprocesses=$(WORKER_COUNT) --dist=loadgroup --no-loadscope-reorder
@@ -65,7 +67,7 @@ test-conda: $(CONDA_DIRECTORY)/installed
 	  $(PYTEST_ARGUMENTS)
 
 $(CONDA_DIRECTORY)/installed: pyproject.toml
-	scripts/provide-conda-python $(CONDA_DIRECTORY)
+	$(CONDA_LOCK) scripts/provide-conda-python $(CONDA_DIRECTORY)
 	$(CONDA_DIRECTORY)/bin/python -m pip install --quiet --disable-pip-version-check \
 	  --editable . pytest pytest-timeout hypothesis
 	touch $@
@@ -85,7 +87,7 @@ test-free-threaded: free-threaded-kernels etcd
 
 $(FREE_THREADED_DIRECTORY)/installed: pyproject.toml
 	rm -rf $(FREE_THREADED_DIRECTORY)
-	PYTHON=$(PYTHON) scripts/provide-free-threaded-python $(FREE_THREADED_DIRECTORY)
+	PYTHON=$(PYTHON) $(CONDA_LOCK) scripts/provide-free-threaded-python $(FREE_THREADED_DIRECTORY)
 	$(FREE_THREADED_DIRECTORY)/bin/python -m pip install --quiet --disable-pip-version-check \
 	  --editable . pytest pytest-timeout pytest-xdist hypothesis
 	touch $@
@@ -131,7 +133,7 @@ chromium:
 	@scripts/provide-chromium .tools
 
 minio:
-	@scripts/provide-minio .tools
+	@$(CONDA_LOCK) scripts/provide-minio .tools
 
 fault-tools:
 	@scripts/provide-fault-tools .tools

@@ -29,6 +29,7 @@ from refbank.cli import backup_pass
 from refbank.cli.backup import open_backup_directory
 from refbank.errors import ConflictError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.storage.packs import Packs
 from refbank.storage.s3 import bucket, leases
 from refbank.testing import LocalCluster
 from refbank.testing.backup_follower import run_backup_follower
@@ -257,6 +258,16 @@ def test_a_writer_keeps_an_expired_lease_until_another_takes_it(target, monkeypa
                 with pytest.raises(ConflictError):
                     write()
     assert open_backup_blobs(second, "door").list_digests() == [digest]
+
+
+@pytest.mark.timeout(180)
+def test_a_pack_that_is_deleted_after_the_listing_counts_as_absent(target):
+    blobs = open_backup_blobs(open_backup_directory(target.url), "door")
+    packing.write_pack(blobs, {(digest := blobs.write([b"content"])): 7})
+    packs = open_backup_directory(f"{target.url}/part-types/door/blobs/packs").cache_listings()
+    assert len(list(packs.iterate_names())) == 1
+    blobs.files.delete_directory()
+    assert Packs(packs).open_blob(digest) is None
 
 
 def test_a_conditional_write_can_be_repeated_after_a_lost_response(target):

@@ -61,6 +61,7 @@ class _ObjectReader(io.RawIOBase):
     session: _Session
     key: str
     summary: ObjectSummary
+    report_absence: Callable[[], None]
     position: int = 0
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
@@ -68,16 +69,22 @@ class _ObjectReader(io.RawIOBase):
         self.position = offset
         return offset
 
+    def _read_range(self, start: int, length: int) -> bytes:
+        if length > _BLOCK_BYTES:
+            return self.session.bucket.read_range(self.key, start, length)
+        block_index, offset = divmod(start, _BLOCK_BYTES)
+        block = self.session.read_block(self.key, self.summary.etag, block_index)
+        return block[offset : offset + length]
+
     def readinto(self, buffer: Any) -> int:
         length = min(len(buffer), self.summary.size - self.position, _CHUNK_BYTES)
         if length <= 0:
             return 0
-        if length > _BLOCK_BYTES:
-            content = self.session.bucket.read_range(self.key, self.position, length)
-        else:
-            block_index, start = divmod(self.position, _BLOCK_BYTES)
-            block = self.session.read_block(self.key, self.summary.etag, block_index)
-            content = block[start : start + length]
+        try:
+            content = self._read_range(self.position, length)
+        except FileNotFoundError:  # A caller may retry for as long as the listing has the name.
+            self.report_absence()
+            raise
         buffer[: len(content)] = content
         self.position += len(content)
         return len(content)
@@ -171,6 +178,10 @@ class S3Directory:
         if self._caches_listings:
             self._list_objects()[name] = summary
 
+    def _forget_file(self, name: str) -> None:
+        if self._listing is not None:
+            self._listing.pop(name, None)
+
     def iterate_names(self) -> Iterator[str]:
         return iter(self._list_objects().copy())
 
@@ -178,8 +189,9 @@ class S3Directory:
         return self._describe_file(name).size
 
     def open_file(self, name: str, pack_name: str | None = None) -> BlobFile:
-        reader = _ObjectReader(self._session, self._prefix + name, self._describe_file(name))
-        return BlobFile(reader, 0, reader.summary.size, pack_name, chunk_bytes=_CHUNK_BYTES)
+        key, summary = self._prefix + name, self._describe_file(name)
+        reader = _ObjectReader(self._session, key, summary, lambda: self._forget_file(name))
+        return BlobFile(reader, 0, summary.size, pack_name, chunk_bytes=_CHUNK_BYTES)
 
     def create_file(self) -> PendingFile:
         def upload_file(name: str, file: Any) -> None:
@@ -215,8 +227,7 @@ class S3Directory:
         if not self._caches_listings or name in self._list_objects():
             self._session.check_leases()
             self._bucket.delete_object(self._prefix + name)
-            if self._listing is not None:
-                self._listing.pop(name, None)
+            self._forget_file(name)
 
     def delete_directory(self) -> None:
         names = self._bucket.list_objects(self._prefix, is_recursive=True)

@@ -146,6 +146,20 @@ def test_a_promotion_is_not_backed_up_before_its_version(clientless_line, cluste
     assert line.client.get_channel(name).version == version
 
 
+def test_a_repeated_restore_takes_the_protection_from_an_old_data_directory(
+    clientless_line, clusters
+):
+    line, name, defect = clientless_line, clientless_line.part_type, create_defect(clientless_line)
+    clusters.run_command("backup", "backup")
+    line.client.set_promotion_policy(name, "manual")
+    protect_defect(line, defect)
+    clusters.restore_backup("backup", has_old_disk=True, is_repeated=True)
+    version = line.publish_vectors(defect)
+    assert line.client.get_channel(name).policy == "manual"
+    with pytest.raises(ConflictError, match="defective"):
+        line.client.promote_version(name, version, reason="validated")
+
+
 def test_a_restore_takes_the_policy_from_an_old_data_directory(clientless_line, clusters):
     line, name = clientless_line, clientless_line.part_type
     clusters.run_command("backup", "backup")

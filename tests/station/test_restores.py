@@ -51,9 +51,12 @@ class Clusters:
             yield
             line.wait_until(lambda: line.client.wait_until_backed_up(line.part_type))
 
-    def restore_backup(self, backup_name, has_old_disk=False):
+    def restore_backup(self, backup_name, has_old_disk=False, is_repeated=False):
+        """With `is_repeated`, a first run lacks the old disk."""
         options = ["--old-data-directory", self._cluster.get_data_directory(0)] * has_old_disk
         self.start_cluster()
+        if is_repeated:
+            self.run_command("restore", backup_name)
         self.run_command("restore", backup_name, *options)
 
     def open_station(self, station_id="s1", **options):

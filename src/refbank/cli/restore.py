@@ -134,12 +134,17 @@ async def _restore_part_type_records(
 
 
 async def _repeat_records(
-    config: ClientConfig, directory: Directory, entries: Sequence[BackupEntry]
+    config: ClientConfig,
+    directory: Directory,
+    entries: Sequence[BackupEntry],
+    old_directories: Sequence[Path] = (),
 ) -> None:
     async with open_restore_client(config) as restore:
         for entry in entries:
             if records := await asyncio.to_thread(read_all_records, directory, entry):
-                await _restore_part_type_records(restore, directory, entry, records)
+                await _restore_part_type_records(
+                    restore, directory, entry, records, old_directories
+                )
 
 
 async def _restore_cluster_records(config: ClientConfig, index: BackupIndex) -> None:
@@ -487,6 +492,12 @@ def run_restore_command(
             credentials = _select_credentials(index, identity, config, True, ())
             revoked = [credential for credential in credentials if credential.revoked]
             run_coroutine(_restore_records(settings, revoked, index.tombstones))
+        if old_data_directory:
+            restored = [entry for entry in index.entries if entry.part_type.name not in remaining]
+            for entry in restored:
+                if entry.channel.policy == "manual":
+                    _repeat_policy(client, directory, entry)
+            run_coroutine(_repeat_records(settings, directory, restored, old_data_directory))
         _add_removals(client, index.entries)  # No station resends before the next step.
         run_coroutine(_restore_cluster_records(settings, index))
         run_coroutine(_record_ancestors(settings, index))

@@ -203,7 +203,7 @@ def test_an_urgent_merge_that_shares_its_cores_is_not_late(monkeypatch):
         tracker.record_sample(STARVED)
         tracker.update_urgency(clock.monotonic(), estimated_seconds=400)
         flags.append((tracker.is_urgent, tracker.is_late))
-    assert (flags[0], flags[8], flags[-1]) == ((False, False), (True, True), (True, False))
+    assert (flags[0], flags[21], flags[-1]) == ((False, False), (True, True), (True, False))
 
 
 def test_a_merge_that_waits_for_a_download_after_a_starved_call_is_not_starved(monkeypatch):
@@ -268,11 +268,11 @@ def test_one_idle_sample_is_no_spare_capacity(monkeypatch):
     assert flags == [False, False, False, False, True]
 
 
-def simulate_merges(monkeypatch, durations, saturated_at, started_at):
+def simulate_merges(monkeypatch, durations, saturated_at, started_at, request_share=0.1):
     """Return when one node's merges have ended, and the lowest limit of its scoring.
 
     The trackers and the scheduler's decision are real. Each merge is one call on 8 cores. From
-    `saturated_at`, scoring takes all that it may, and the handling of requests a tenth of the rest.
+    `saturated_at`, scoring takes all that it may, and the handling of requests a share of the rest.
     """
     clock = SimpleNamespace(monotonic=Mock(return_value=started_at))
     for module in progress, scheduler:
@@ -286,7 +286,11 @@ def simulate_merges(monkeypatch, durations, saturated_at, started_at):
     merges._publications = {name: Mock(tracker=MergeTracker(name)) for name in remaining}
     while remaining:
         clock.monotonic.return_value += 1
-        speed = 1.0 if clock.monotonic() < saturated_at else 0.9 * max(1 - limits[-1], 0.07)
+        speed = (
+            1.0
+            if clock.monotonic() < saturated_at
+            else (1 - request_share) * max(1 - limits[-1], 0.07)
+        )
         core_count = 8 * speed / len(remaining)
         sample = CpuSample(1.0, 8, core_count, 8 - core_count)
         for name in list(remaining):
@@ -318,3 +322,7 @@ def test_merges_end_in_time_if_scoring_saturates_every_node(
 
 def test_the_longest_backlog_takes_no_time_from_light_scoring(monkeypatch):
     assert simulate_merges(monkeypatch, [420], math.inf, 60) == (480, math.inf)
+
+
+def test_scoring_yields_more_if_requests_take_half_of_the_rest(monkeypatch):
+    assert simulate_merges(monkeypatch, [300], 100, 0, request_share=0.5)[0] <= 900

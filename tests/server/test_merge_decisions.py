@@ -230,7 +230,7 @@ def test_in_a_flood_only_a_pause_starts_an_early_merge():
     ("age_seconds", "remaining_seconds", "is_at_risk", "expected_limit"),
     [
         pytest.param(60, 420, False, math.inf, id="a healthy merge at admission's limit"),
-        pytest.param(60, 100, True, 0.4, id="a starved merge"),
+        pytest.param(60, 390, True, 0.4, id="a starved merge"),
         pytest.param(340, 400, False, 0.1, id="a second attempt"),
         pytest.param(60, 720, False, 0.05, id="the largest single upload"),
         pytest.param(3600, 420, False, math.inf, id="after a lost quorum"),

@@ -50,7 +50,7 @@ _MAX_PROJECTED_AGE_SECONDS = 600.0  # of the oldest entry when a starved merge w
 _MAX_STARVED_AGE_SECONDS = 180.0  # whatever the estimate says
 _DEADLINE_SECONDS, _PUBLICATION_SECONDS = 900.0, 60.0  # P5, and its part after the merge
 # Shares of a node's CPU time. Merges that need more than the first take time from scoring.
-_MAX_UNPROTECTED_SHARE, _MIN_PROTECTED_SHARE = 0.7, 0.5
+_MAX_UNPROTECTED_SHARE = 0.7
 _REQUEST_HANDLING_SHARE, _MIN_SCORING_SHARE = 0.1, 0.05
 
 _MIN_MEASURED_SECONDS = 20.0
@@ -165,8 +165,7 @@ def compute_scoring_limit(required_share: float, is_at_risk: bool) -> float:
     """Return the most that scoring may use of a node whose merges need `required_share` of it."""
     if required_share <= _MAX_UNPROTECTED_SHARE and not is_at_risk:
         return math.inf
-    merge_share = max(required_share, _MIN_PROTECTED_SHARE) + _REQUEST_HANDLING_SHARE
-    return max(1 - merge_share, _MIN_SCORING_SHARE)
+    return max(1 - required_share - _REQUEST_HANDLING_SHARE, _MIN_SCORING_SHARE)
 
 
 # The rounds of one version

@@ -29,8 +29,12 @@ _SPEED_WINDOW_SECONDS = 5.0
 _SAMPLE_LIFETIME_SECONDS = 2.0  # A running call is sampled each second.
 # Raising the priority restarts the call, so a short lack of CPU time must not do it to a long one.
 _MAX_DISCARDED_PER_STARVED_SECOND = 4.0
-# A merge that is this slow after scoring has yielded for this long is starved by other programs.
-_YIELD_SECONDS, _MIN_YIELDED_SPEED = 5.0, 0.3
+# Requests and refusals take an unknown share. So scoring yields this much more for each second in
+# which a merge at risk stays starved, and gets it back above the given speed.
+_SHARE_PER_STARVED_SECOND, _SUFFICIENT_SPEED = 0.05, 0.65
+# By then scoring has had its minimum for 10 s. Only other programs keep a merge this slow.
+_MAX_YIELDED_SHARE, _MIN_YIELDED_SPEED = 0.85, 0.3
+_MIN_PROTECTED_SHARE = 0.5  # of its node, for a merge at risk
 _MIN_COMPUTING_SECONDS = 0.5  # of a sample
 
 logger = logging.getLogger(__name__)
@@ -51,7 +55,8 @@ class MergeTracker:
         self._blocking_deadline = Deadline(self._step_started_at)  # Waits for a core count as work.
         self._starved_at = -math.inf  # of the last sample, if that was starved
         self._computed_at = -math.inf  # of the last sample with much work
-        self._at_risk_since = math.inf
+        self.is_at_risk = False  # A lack of CPU time has endangered its deadline.
+        self._yielded_share = 0.0  # beyond the minimum
         self.is_urgent = False
         self._speed = 1.0  # the recent share of the CPU time that its worker asks for
         self._work_seconds = 0.0
@@ -72,11 +77,6 @@ class MergeTracker:
     def is_computing(self) -> bool:
         """Whether its worker uses or awaits cores, so that it gains if scoring yields."""
         return time.monotonic() - self._computed_at < _SAMPLE_LIFETIME_SECONDS
-
-    @property
-    def is_at_risk(self) -> bool:
-        """Whether a lack of CPU time has endangered its deadline. That lasts until its end."""
-        return math.isfinite(self._at_risk_since)
 
     def log_step(self, step: str, **details: int) -> None:
         now = time.monotonic()
@@ -140,6 +140,10 @@ class MergeTracker:
         weight = 1 - math.exp(-sample.elapsed_seconds / _SPEED_WINDOW_SECONDS)
         self._speed += weight * (sample.speed - self._speed)
         self._starved_at = time.monotonic() if sample.is_starved else -math.inf
+        if self.is_at_risk and (sample.is_starved or sample.speed > _SUFFICIENT_SPEED):
+            change = _SHARE_PER_STARVED_SECOND * (1 if sample.is_starved else -0.5)
+            share = self._yielded_share + change * sample.elapsed_seconds
+            self._yielded_share = min(max(share, 0.0), _MAX_YIELDED_SHARE)
         # At the normal priority, another busy node would be no faster.
         is_sharing = self.is_urgent and sample.is_starved
         seconds = sample.elapsed_seconds if is_sharing else sample.work_seconds
@@ -152,18 +156,19 @@ class MergeTracker:
         A starved merge first takes time from its node's scoring, which loses no work. If other
         programs still starve it, it turns urgent, and stays so.
         """
-        now, remaining_seconds = time.monotonic(), max(estimated_seconds - self._work_seconds, 0.0)
+        remaining_seconds = max(estimated_seconds - self._work_seconds, 0.0)
         if self.is_starved and self.is_late and not self.is_urgent:
             max_discarded_seconds = _MAX_DISCARDED_PER_STARVED_SECOND * self._step_starved_seconds
             if not self.is_at_risk:
                 if is_deadline_at_risk(age_seconds, remaining_seconds, self._speed):
-                    self._at_risk_since = now
+                    self.is_at_risk = True
                     self.log_step("limited scoring for a late merge")
             elif (
-                now - self._at_risk_since >= _YIELD_SECONDS
+                self._yielded_share >= _MAX_YIELDED_SHARE
                 and self._speed < _MIN_YIELDED_SPEED
                 and self._step_work_seconds <= max_discarded_seconds
             ):
                 self.is_urgent = True
                 self.log_step("raised the priority of a late merge")
-        return compute_required_share(age_seconds, remaining_seconds)
+        min_share = self.is_at_risk * (_MIN_PROTECTED_SHARE + self._yielded_share)
+        return max(compute_required_share(age_seconds, remaining_seconds), min_share)

@@ -292,6 +292,11 @@ def test_a_station_shows_that_a_restore_has_lost_a_protection(
     assert not channel.is_suspended
 
 
+def has_judged_suspension(line):
+    problems = line.client.get_status().problems
+    return any(p.kind == "stable_behind" and "lost the policy" in p.message for p in problems)
+
+
 def protect_defect(line, defect):
     for label, part in ("good", line.sample_patches(20)), ("defective", defect):
         line.client.add_evaluation_part(line.part_type, part, part_id=label, label=label)
@@ -360,6 +365,10 @@ def test_resends_are_not_promoted_if_a_protected_part_type_has_lost_all_versions
         receipts = clusters.sync_station()
         head_version = max(map(line.client.wait_until_published, receipts))
         wait_until(lambda: "promotion_lost" in list_problem_kinds(line))
+        if not is_backed_up:  # A backup of the suspended part type has the resent rows.
+            clusters.run_command("backup", "second")
+            clusters.restore_backup("second")
+            wait_until(lambda: has_judged_suspension(line))
         if protection == "defect":  # The gate judges against the empty version.
             if not is_backed_up:
                 protect_part_type()

@@ -146,6 +146,7 @@ class Promoter:
                     name,
                     f"A station has had version {version} of {name} as stable, and a restore or a "
                     "recovery has lost that promotion. Such stations may not inspect until stable "
-                    f"reaches it: run `refbank channel promote {name} VERSION` with that version "
-                    "or a later one.",
+                    "reaches it. A later version can hold rows that were kept back, so first "
+                    "repeat any lost policy, protected defect and retraction. Then run "
+                    f"`refbank channel promote {name} VERSION`.",
                 )

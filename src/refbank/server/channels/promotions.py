@@ -208,8 +208,8 @@ class Promotions:
         """Return the version that the gate may promote under `auto`.
 
         During a suspension that is only the first version, so that stations whose `stable` was
-        lost inspect again. If it adds contributions, a station must have had them as `stable`:
-        they were acknowledged before every lost version.
+        lost inspect again. If it adds contributions, a station must have had a lost version as
+        `stable`: they were acknowledged before every such version.
         """
         head, state = await archive.find_manifest(snapshot.head.version), snapshot.state
         if state.suspension is None:
@@ -220,8 +220,10 @@ class Promotions:
         (first, *_) = archive.store.history.list_versions(first_version - 1)
         stable = await archive.find_manifest(snapshot.stable.version)
         candidate = await archive.find_manifest(first.version)
-        is_same_bank = candidate.contribution_count == stable.contribution_count
-        return candidate if is_same_bank or state.presented_version else None
+        if candidate.contribution_count == stable.contribution_count:
+            return candidate
+        survivor = await archive.read_manifest(candidate.previous_digest or stable.digest)
+        return candidate if state.presented_version > survivor.version else None
 
     async def _move_automatically(
         self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest

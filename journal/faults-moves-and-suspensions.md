@@ -28,8 +28,8 @@ All three were found by reading, not by a campaign.
 The same steps with two restores of one backup passed before the fix. The station's new head had
 `protection_revision=1` there, apparently since a restore reruns the gate, so the first guess was that there was no bug.
 
-A move to a group of one or two nodes is accepted, and the old group's copies are then deleted. `remove-node`
-refuses such a loss of redundancy. The campaign's `kill_all_during_moves` relies on it.
+A move to a group of one or two nodes was accepted, and the old group's copies were then deleted. It
+[is now refused](part-type-moves.md#wrong-guesses).
 
 ## What ran
 

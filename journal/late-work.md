@@ -30,7 +30,7 @@ stalls at its end is late only after as long again, and the version takes three 
 Only a starting merger unlocks the tail. If running ones did, mergers with slow links would unlock each other's
 rounds for good. A merger of 0.5.0 reports nothing, and keeps its own timeouts.
 
-**CPU time.** An unprivileged process cannot lower its niceness again. Pausing the scoring threads would lose no work, but
+**CPU time.** [Scoring now yields first](#scoring-yields-to-the-deadline); the following remains for other programs. An unprivileged process cannot lower its niceness again. Pausing the scoring threads would lose no work, but
 does not cover request handling or other programs, so the call starts again in a worker without niceness. That loses the
 call's progress and yields about half of a saturated node. It happens only if the projected age exceeds 600 s, or the age 180 s, and the step has been starved for
 a quarter of the work that it would lose.
@@ -115,7 +115,39 @@ A merger that scoring saturates still loses its merge to an idle node: 48,000 ro
 - A client whose only endpoint is the slow node waits for that link, if replication saturates it.
 - If the only majority includes a saturated link, etcd keeps losing its leader, and nothing may be published until the load or the fault ends.
   These two have no test. They depend on which packets a full queue drops, and at a rate that always fails, no implementation could pass.
-- If scoring saturates all nodes in the middle of a merge of 420 s, the call starts again at half speed, and the version takes over 15 minutes (a model in test_late_merges.py).
+- If other programs saturate the merger in the middle of a merge of 420 s, the call starts again at half speed, and the version takes over 15 minutes.
+
+## Scoring yields to the deadline
+
+Two things broke P5 by calculation. Admission counted three idle nodes as 1.8, and so accepted 756 s of one node's work. And a starved call started
+again at half speed, so even 420 s could take 60 + 420 + 105 + 840 s.
+
+| Option | Why not |
+| --- | --- |
+| Admit only what survives a restart at half speed | About 255 s, and a single upload may take 600 |
+| Lower the running worker's niceness | It needs a privilege, and half of a node is too little for that upload |
+| Start long merges at the priority of scoring | Every burst would raise the p99, also on a lightly loaded node |
+| Raise the scoring threads' niceness | It cannot be undone, and such a thread holds the interpreter lock while it waits |
+| **Admission counts one node, and the scoring workers pause** | Chosen. No work is lost, and it needs no privilege |
+
+Only the chosen one was built. Scoring is limited once the remaining estimates need over 70% of the time left, or a starved merge is at risk. It keeps between
+5 and 40% of the node. A model with the real tracker ends within 900 s for the longest backlog, the largest upload and all part types of a node; for the last,
+their shared limit fell from 780 to 750 s. It assumes that the estimate is the true time, and does not add a failed merger to the saturation.
+
+**Costs.** By calculation, a version of a burst on five idle nodes admits 1.8 times less work, and waits 60 s for it in place of 120. On a saturated cluster, the
+merger refuses the parts that it yields.
+
+One node on two cores, which six clients shared, merged 400,000 rows of noise into a capacity of 300,000. The clients saturated it from the 40th second. Single
+runs, with the age for a starved merge lowered from 180 to 45 s:
+
+| | Published after | Parts/s meanwhile |
+| --- | --- | --- |
+| Without scoring | 72 s | |
+| The call starts again | Stopped unpublished after 263 s; other load joined at about 145 s | Not counted |
+| Scoring yields | 136 s | 3.2, against 15.3 afterwards |
+
+**Wrong guess: requests take a tenth of the node.** With a fixed limit of 40%, the first real run stayed starved, and restarted 11 s later; the clients and the handling of
+their requests were on those cores too. The limit now falls while the merge is starved, and the call restarts only after 10 s at the minimum.
 
 ## The gap of 145 s
 

@@ -67,7 +67,8 @@ Actual and estimated rescored vectors for 1,000 rows into a bank of 4,000 x 32 w
 | Shifted by 1 | 9,198; 3,969 | 8,314; 1,261 | 2,495; 1,016 |
 
 The costly cases are within 25%. A shifted upload is underestimated up to 7 times, since its rows are near each other but still need
-many centers. An upload is refused for good only on a measured share; without a replica it counts at the worst case, and is retried.
+many centers. For 400 shifted rows, a farthest-first pass over the upload gave 56 centers where 49 and 63 entered and the estimate had 6 and 9; it
+does not extend from a sample to a larger upload, so it is not used. An upload is refused for good only on a measured share; without a replica it counts at the worst case, and is retried.
 
 The fixed cost of a version, 1 s and 3 ms for each part type, fits two measurements of 0.5.0 on three nodes: 3.3 versions a second with
 30 part types, and 0.75 with 1,000. It must fall when the catalog gets cheaper.

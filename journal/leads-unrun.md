@@ -16,6 +16,5 @@ settled ones.
 - Seen once, at a load average of 590, and not examined: the short campaigns of disk and connection regressions failed.
 - No node takes over a late merger if all its peers have already failed a merge of that version.
 - A campaign with `--previous-release` may report the refusal of a replica that lacks a retraction as a lost part.
-- Seen: `cluster up` and `remove-node` read every process's command line, and waited for minutes while an
-  unrelated process was blocked in the kernel.
+- `cluster up` and `remove-node` still read the command lines of session leaders, which blocks if one hangs in the kernel.
 - `leads-operator.md` lists a few platforms and sizes that have not run.

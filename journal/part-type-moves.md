@@ -49,6 +49,9 @@ crash needs no handling of its own.
 - **A client finds the new group by itself.** It does through forwarding, until the old nodes are removed.
   They then answer 503, and it kept preferring them until its timeout. It now forgets the group on that
   answer. A client of release 0.5.0 recovers once those nodes are stopped.
+- **Any group will do as a target.** One of one or two nodes was accepted, and the old copies were deleted. A
+  node that is down can also be removed in the middle, so each step and the deletion check the size again. A
+  source that is no larger loses nothing, and may still move.
 - **A paused upload tests the rewritten reset keys.** It passed without them, because uploads are also
   conditional on the part type's record. A paused commit needs them.
 
@@ -68,13 +71,13 @@ One run, with seven nodes on two cores, etcd, TLS, a RAM disk and timers at a te
 No call failed. A part type of terabytes has not been moved.
 
 The fault `kill_all_during_moves` has run once, on five nodes with etcd: 390 acknowledged writes, 6,733
-scores and no violation. A full target disk is tested only as a refusal at the start.
+scores and no violation. With a target of three nodes, of which one then loses its disk, one run had 803 writes,
+18,473 scores and no violation. A full target disk is tested only as a refusal at the start.
 
 ## Limits
 
 - A merge that began before the switch continues on the old node and commits on the new group's majority,
   which saves its work. Another node replaces it when its lease expires, but not when it is only late.
-- Tallies that the old collector stores after the last copy reach the new group with the next query. If
-  the old group is removed within that time, those of stations that have closed are lost.
+- The old collector stores its pending tallies in the new group, but only once its catalog has the switch.
 - A client keeps sending uploads through the old group, one hop more, until it restarts or those nodes
   are removed.

@@ -45,6 +45,16 @@ Only the chosen one was built.
 - A suspended head named only the surviving revision, and replaced the station's evidence. A second recovery
   of the same snapshot then promoted the resent rows. The head now names the lost revision.
 
+Independent checks found five more ways in which kept-back rows reached `stable`:
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| A restore with an old disk | It took that catalog's revision without the records, so no evidence exceeded it | It takes the records, keeps the backup's revision and starts suspended, since only a majority has each record |
+| The same, as a second run | Only removals were added to a restored part type | Also the records and `manual` |
+| A station with a replica | Its head came from a long poll, which a new protection does not end | A sync stores a new head before and after its uploads |
+| A part type that lost all versions | The first version becomes `stable` unchecked | An empty version comes first. Leaving `stable` at no version would have been a new state for every reader of it |
+| A second restore of that state | Any presented `stable` let the first version through | It must be a lost version |
+
 ## What remains
 
 A protection is still lost if no backup has it and no station that has seen it connects before the next

@@ -108,13 +108,16 @@ microseconds. At 350,000 rows they cost 2.1 to 2.7 s and save 19 to 22.
 A power law fits real rows, but would underestimate `isotropic` by 2.7 times. An earlier version counted the group's
 speed and [dropped it](divided-merges.md#admission) for busy nodes. Now a node that scores for over a quarter of its
 time does not count, nor does any while other part types have a backlog. If scoring starts later, or a merger fails
-near its end on nodes that have become busy, a merge at the limit can still exceed 15 minutes.
+near its end on nodes that have become busy, a merge at the limit can still exceed 15 minutes. So the release
+[counts one node again](late-work.md#scoring-yields-to-the-deadline).
 
 **Sharing a node.** On 78 storage machines, two first versions on one node killed each other for memory, and 91 of
 100 restarted at a higher priority because the node's other merges starved them. A large merge now waits for memory,
 and its node's other workers no longer count as a cause of lateness. The next run had 25 such restarts and 2 kills
 in place of 7. But its fill took 503 s in place of 389, in twice as many versions, beside 3,000 new small part types;
-the cause was not separated.
+the cause was not separated. By reading, two causes of those kills remained: memory was checked only at a merge's
+start, when a burst still looks like one upload, and the node's shards did not count. Each call now waits until it
+fits the available memory. That has tests with simulated sizes, but no run at full size.
 
 ## A bank of 10M rows
 

@@ -99,6 +99,22 @@ def test_worker_has_idle_priority_only_while_it_progresses(monkeypatch, is_permi
     assert idle_flags == [is_permitted, *5 * [False], is_permitted]
 
 
+@pytest.mark.parametrize(
+    ("utilization", "is_urgent", "expected"),
+    [(0.5, False, True), (0.5, True, False), (0.0, False, False), (0.9, False, False)],
+)
+async def test_a_call_starts_at_idle_priority_beside_live_parts(
+    monkeypatch, utilization, is_urgent, expected
+):
+    idle_flags, pool = [], WorkerPool()
+    monkeypatch.setattr("refbank.server.workers.pool.can_leave_idle_priority", lambda: True)
+    monkeypatch.setattr(priority.IdlePriority, "set_idle", lambda _, flag: idle_flags.append(flag))
+    pool.get_scoring_utilization = lambda: utilization
+    await pool.run_function("p", "os:getpid", is_urgent=is_urgent)
+    assert idle_flags[0] == expected
+    await pool.stop_idle_workers(0)
+
+
 async def test_a_part_type_waits_only_once_all_workers_are_busy(monkeypatch):
     pool, calls = WorkerPool(), []
     monkeypatch.setattr(pool, "_take_worker", lambda *_: asyncio.Event().wait())

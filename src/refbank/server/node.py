@@ -266,6 +266,8 @@ class Node:
         self._compactor = Compactor(
             self.coordinator, placement, self.archives, space, merge_thread_count
         )
+        for pool in self._workers, self._compactor.workers:
+            pool.get_scoring_utilization = workers.get_utilization
         self.reporter.add_problem_source(self._compactor.list_problems)
         candidates = Candidates(placement, self._compactor.workers, max(merge_thread_count // 2, 1))
         self.channels = Promotions(

@@ -22,7 +22,12 @@ from refbank.protocol.messages import Problem
 from refbank.server.concurrency import start_background_task
 from refbank.server.workers.channel import LENGTH_BYTES, Request, encode_message
 from refbank.server.workers.cpu_usage import CpuSample, CpuSampler
-from refbank.server.workers.priority import NICENESS, IdlePriority, can_leave_idle_priority
+from refbank.server.workers.priority import (
+    NICENESS,
+    IdlePriority,
+    can_leave_idle_priority,
+    should_start_idle,
+)
 from refbank.system.cores import count_available_cores
 from refbank.system.files import AtomicFile
 from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
@@ -53,6 +58,7 @@ class _Call:
     supervisor: CallSupervisor | None
     answer_request: Callable[[Any], Awaitable[Any]] | None
     is_optional: bool
+    starts_idle: bool
 
 
 def _send_to_worker(stdin: asyncio.StreamWriter, message: bytes) -> None:
@@ -117,7 +123,8 @@ class _Worker:
         """Kill the worker if it is frozen, or if its call needs a higher priority or idle cores."""
         idle_seconds, active_cpu_seconds, priority = 0, 0.0, IdlePriority(self.process.pid)
         supervisor, starved_seconds = call.supervisor, 0
-        priority.set_idle(call.is_optional and can_leave_idle_priority())
+        is_idle = call.is_optional or (call.starts_idle and not self.is_urgent)
+        priority.set_idle(is_idle and can_leave_idle_priority())
         try:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(self.process.pid)
@@ -177,6 +184,7 @@ class WorkerPool:
         ] = {}  # of the running calls that are not optional, by process
         self._core_count = count_available_cores()
         self.supervisors: dict[str, CallSupervisor] = {}  # by part type
+        self.get_scoring_utilization: Callable[[], float] = lambda: 0.0
         # By part type and function, until that call succeeds.
         self._out_of_memory_at: dict[tuple[str, str], float] = {}
 
@@ -322,7 +330,8 @@ class WorkerPool:
         async with self._part_type_locks[part_type], self._reserve_memory(part_type), self._slots:
             request = encode_message((function_name, arguments, options))
             supervisor = None if is_optional else self.supervisors.get(part_type)
-            call = _Call(request, supervisor, answer_request, is_optional)
+            starts_idle = should_start_idle(self.get_scoring_utilization())
+            call = _Call(request, supervisor, answer_request, is_optional, starts_idle)
             while True:
                 is_urgent |= bool(supervisor and supervisor.is_urgent)
                 worker = await self._take_worker(part_type, is_urgent)

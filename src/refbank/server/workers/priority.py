@@ -15,6 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 NICENESS = 12
 _MIN_CORE_COUNT = 0.5  # about what that niceness gets on 8 saturated cores
 _RETRY_SAMPLE_COUNT = 5
+# Of the scoring workers. Below it few parts would gain, and above it the call would starve.
+_MIN_UTILIZATION, _MAX_UTILIZATION = 0.05, 0.8
 
 
 @functools.cache
@@ -34,8 +36,13 @@ def can_leave_idle_priority() -> bool:
         return executor.submit(try_round_trip).result()
 
 
+def should_start_idle(scoring_utilization: float) -> bool:
+    """Return whether a call has idle priority before its first sample, which short ones lack."""
+    return _MIN_UTILIZATION < scoring_utilization < _MAX_UTILIZATION
+
+
 class IdlePriority:
-    """The priority of one process during one call. Short calls end before the first sample."""
+    """The priority of one process during one call."""
 
     def __init__(self, process_id: int) -> None:
         self._process_id, self.is_idle, self._remaining_count = process_id, False, 0

@@ -28,6 +28,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import psutil
+from threadpoolctl import threadpool_limits
 
 from benchmarks.cluster import add_bank_options, create_scenario, open_cluster
 from benchmarks.scoring.phases import format_phases, read_phases
@@ -226,6 +227,10 @@ def measure_rate(options, banks, search_seconds, cores):
 
     with open_cluster(options, command_prefix=pin_node) as (cluster, config):
         os.sched_setaffinity(0, cores[core_count:])
+        # The BLAS threads keep their affinity, so sampling an upload would take the nodes' cores.
+        threadpool_limits(1)
+        for index in range(banks.scenario.part_type_count):
+            banks.load_workload(index)
         admin, figures = cluster.create_client(), {}
         initial_rate = options.initial_rate or 0.3 * core_count / search_seconds.mean()
         with OpenLoad(admin, config, banks, cores[core_count:]) as load:

@@ -160,6 +160,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [The promise check of release 0.4.0 on separate machines](faults-machines-0.4.md)
 - [The independent promise check of release 0.4.0](faults-release-0.4.md)
 - [The independent check of station replicas](faults-station-replicas.md)
+- [The runs of release 0.6.0](runs-release-0.6.md)
+- [Runs up to release 0.6.0](runs-before-0.6.md)
 - [Runs on separate machines](runs-fleet.md)
 - [Runs of merging and storage](runs-merging.md)
 - [Runs of scoring on one machine](runs-scoring.md)

@@ -20,7 +20,7 @@ the rounds wasted time in three ways:
 | Commit a prefix of the tail | Not built: it changes P1. It would need no lock at all |
 | Always lock the first round | Not built: a retraction would wait behind any merge, and behind a paused merger until its lease ends |
 | Lock the first round after a locked one of 2 to 10 s, if entries follow within 2 s | Alone, 18.7 s (maximum 27.3) for 500,000 `overlapping` rows. It hardly applied: because of 3, the next round was too long |
-| **Also end the wait after 1 s, and lock after a round of up to 8 s** | Chosen. [The benchmarks](../docs/benchmarks.md#uploads) have the result |
+| **Also end the wait after 1 s, and lock after a round of up to 8 s** | Chosen. [The benchmarks](runs-before-0.6.md#uploads) have the result |
 
 The last two changes were not measured apart. The cost is that acknowledgements of a busy part type,
 those of removals too, wait for the running round more often. They wait no longer than before: such a lock

@@ -25,7 +25,7 @@ so one node could have stored origins that another cannot decode.
 ## Measurements
 
 `benchmarks.control.console`, one run, with one node and Chromium on the same two Zen 5 cores. The phone
-has a quarter of the CPU. [The benchmarks](../docs/benchmarks.md#many-part-types) have the table.
+has a quarter of the CPU. [The benchmarks](runs-before-0.6.md#many-part-types) have the table.
 
 Reading all 3,000 part types took 39 s on the desktop and 131 s on the phone, while each 100 ms of responses
 rendered the page again. The delay is now ten times the last rendering. With 500 part types and 7,200

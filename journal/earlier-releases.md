@@ -160,7 +160,7 @@ what the fixes cost.
 - A station stores its calibration parts twice. A verdict briefly waits for its record's write.
 - Screening misses 6 more of 48 uploads of inverted raw-pixel images.
 - A node takes up to a fifth more CPU for each part, and about a tenth more for a first version; see
-  [the comparison](../docs/benchmarks.md#against-the-previous-release).
+  [the comparison](runs-before-0.6.md#against-the-previous-release).
 - Checking a new index adds 14 to 79% to its build. After a restore, a station that holds signed
   removals passes nothing until a quorum has checked them. One corrupt SQLite record needs a recovery.
 - In a cluster that was ever recovered, a voting node with an old disk waits for room to copy its etcd

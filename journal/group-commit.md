@@ -33,7 +33,7 @@ Single runs. The first three rows are on four shared cores for all processes, an
 | Also one read in place of three, united transactions, blobs inside batched store requests, and one admission for 64 small uploads; not measured apart | 40 to 178 a second; event loops 31 to 5.5 ms |
 | Eight large uploads share a timed search | Indexing the sample still took 14 s for 240 uploads. Hence a sample of a quarter, until an upload may be refused |
 | The above, on three nodes of 4 cores | 178 a second; 43 over 30 cold part types; 27 of 4,000 rows; 5,873 of a storm's 7,200 |
-| Writes in a worker process, lookups on one thread, screening on the event loop, no early merges in a flood | [The benchmarks](../docs/benchmarks.md#uploads) |
+| Writes in a worker process, lookups on one thread, screening on the event loop, no early merges in a flood | [The benchmarks](runs-before-0.6.md#uploads) |
 | Large blobs inside the store request too; not kept | Event loops 82 and 86 ms against 97 and 88. It holds each blob in memory, and cannot be hedged |
 
 A node spends at most a quarter of a core on screening references, after a first 10 s. Beyond that it reuses

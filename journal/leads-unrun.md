@@ -12,7 +12,6 @@ settled ones.
 - Seen in single runs: a worse p99 while stations connect and during a divided merge; one run of
   `benchmarks.uploads.rate` that ended without output; two log lines about a lost quorum in a storm.
 - Creating part types reached about 100 a second on 174 nodes, but about 5 in the benchmark of the fleet's verdicts.
-- On `overlapping`, a node's p99 was above that of 0.5.0 in runs that did not alternate.
 - Seen once, at a load average of 590, and not examined: the short campaigns of disk and connection regressions failed.
 - No node takes over a late merger if all its peers have already failed a merge of that version.
 - A campaign with `--previous-release` may report the refusal of a replica that lacks a retraction as a lost part.

@@ -75,7 +75,7 @@ machine, so the CPU times say more than the wall times. Each row is one run.
 A second run under load created the first part types in 61 ms and the last of 3,000 in 88 ms. A version's
 CPU time is the same at 300 and 3,000. **The targets of 150 s for 3,000 versions and 50 ms for a
 creation are not shown.** The one run of 3,000 on nodes of 4 cores each exceeded its time limit, and its
-output was lost. It ran beside the alternating runs of [the manual](../docs/benchmarks.md#many-part-types), of
+output was lost. It ran beside the alternating runs of [the manual](runs-before-0.6.md#many-part-types), of
 which the third of the new code was cut off too. A node's event loop needs about 39 ms for each version,
 so 3,000 take at least 117 s on this processor, whatever the cores. The next gain is the repair after each
 version, which every node of the group runs: 2 reads and 12 turns on a thread.

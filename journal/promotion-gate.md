@@ -27,7 +27,7 @@ ordinary scoring path, and to the added rows, from permanent blobs. The alternat
 ## Measurements
 
 `python -m benchmarks.verdicts.promotion_gate`: three nodes on two to ten cores of a busy Xeon, ResNet-50
-features of the tiles, split by physical tile. Each run once; [the benchmarks](../docs/benchmarks.md#the-gate)
+features of the tiles, split by physical tile. Each run once; [the benchmarks](runs-before-0.6.md#the-gate)
 have the times.
 
 On 494 good and 392 defective images, the AUROC (0.8707294), the threshold, both counts and all five

@@ -72,7 +72,7 @@ magnitudes: 20% more.
 ## Result
 
 At commit aa47ed3, with `benchmarks/scoring_rate.py`. Each release filled its own banks, and no answer
-was wrong. [The benchmarks](../docs/benchmarks.md#harder-data) have the rates. CPU ms for a part:
+was wrong. [The benchmarks](runs-before-0.6.md#harder-data) have the rates. CPU ms for a part:
 
 | | 0.3.0: bare; in the node | Now: bare; in the node |
 | --- | --- | --- |

@@ -8,7 +8,7 @@ its own format, for 256 dimensions and one thread, had reached 1.86. At 1,536 di
 time went into reading candidates' rows; the target there was 1.5.
 
 **The first target is missed: 1.4 times, and 1.7 with AMX.** The second is met.
-[The benchmarks](../docs/benchmarks.md#search-on-real-features) have the figures. All times here are
+[The benchmarks](runs-before-0.6.md#search-on-real-features) have the figures. All times here are
 from an Emerald Rapids VM whose sibling threads were busy, so only ratios within a run count. Tuning
 used every sixth part from the first; the benchmark uses others.
 

@@ -4,7 +4,7 @@
 
 On 2M real rows, [leaf planes](search-leaf-planes.md) had reached 1.4 times the speed of 0.5.0 without
 AMX, for a target of 2.1. **The target is still missed: 1.50 to 1.54 times.**
-[The benchmarks](../docs/benchmarks.md#search-on-real-features) have the figures. All times here are from
+[The benchmarks](runs-before-0.6.md#search-on-real-features) have the figures. All times here are from
 a Zen 5 VM whose sibling threads belonged to others. The prototype with its own format reaches 1.73
 there. Tuning used every sixth or twelfth part from the first, and ResNet features only.
 

@@ -113,7 +113,7 @@ before a version is served. Three more starts had 110, 77 and 972 ms; in the las
 
 ## The result at full size
 
-16 virtual Zen 5 cores of an otherwise idle machine; [the benchmarks](../docs/benchmarks.md#scoring-through-a-cluster) have
+16 virtual Zen 5 cores of an otherwise idle machine; [the benchmarks](runs-before-0.6.md#scoring-through-a-cluster) have
 each trial's p99. This is the first of the three trials. It also has the search's later gain of about 10%.
 
 | ms | 24 parts/s: typical | Slowest 1% | 48 parts/s: typical | Slowest 1% |

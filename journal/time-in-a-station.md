@@ -51,7 +51,7 @@ four times as fast. Above a duty cycle of 80%, background work gets 10 ms of eve
 ## After
 
 I advanced the stored bank until a compaction was prepared, so that the first update adopts it. Release 0.5.0 built
-its own bank from the same rows. [The benchmarks](../docs/benchmarks.md#scoring-at-the-station) have each run. The first
+its own bank from the same rows. [The benchmarks](runs-before-0.6.md#scoring-at-the-station) have each run. The first
 two runs of 0.6.0 alternated with 0.5.0. The third was void, since a test suite took the cores (p99 of 174 to 267 ms, with
 460 to 570 ms of queued time). Its repetition, 20 minutes later, had the annealed leaves too, and is the table below.
 
@@ -81,7 +81,7 @@ The guard, the defects and the record are thus 1.6% of a verdict on 2M rows, but
 
 ## The interfaces
 
-[The table](../docs/benchmarks.md#interfaces) has the gaps to the bare search.
+[The table](runs-before-0.6.md#interfaces) has the gaps to the bare search.
 
 | Gap | Cause | Outcome |
 | --- | --- | --- |

@@ -206,6 +206,17 @@ def test_an_urgent_merge_that_shares_its_cores_is_not_late(monkeypatch):
     assert (flags[0], flags[21], flags[-1]) == ((False, False), (True, True), (True, False))
 
 
+def test_a_short_merge_gets_half_of_its_node_once_it_is_at_risk(monkeypatch):
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(progress, "time", clock)
+    tracker = MergeTracker("p")
+    while not tracker.is_at_risk:
+        clock.monotonic.return_value += 1
+        tracker.record_sample(STARVED)
+        share = tracker.update_urgency(clock.monotonic(), estimated_seconds=100)
+    assert share == 0.5
+
+
 def test_a_merge_that_waits_for_a_download_after_a_starved_call_is_not_starved(monkeypatch):
     """Otherwise only a node with idle cores would take it over."""
     clock = SimpleNamespace(monotonic=Mock(return_value=0.0))

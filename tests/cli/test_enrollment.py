@@ -3,7 +3,9 @@
 import asyncio
 from pathlib import Path
 
+import msgspec
 import pytest
+from stand_in_extractor import create_model
 
 from refbank import Client, errors
 from refbank.client.enrollment import redeem_code
@@ -55,3 +57,18 @@ def test_only_its_own_code_decrypts_a_bundle():
     assert enrollment.decrypt_bundle(code, encrypted) == BUNDLE
     with pytest.raises(errors.AuthenticationError, match="not from the cluster"):
         enrollment.decrypt_bundle(enrollment.create_code(), encrypted)
+
+
+def test_a_command_that_needs_the_upgrade_creates_nothing_before_it(
+    admin_cli, admin_client, monkeypatch
+):
+    status = msgspec.structs.replace(admin_client.get_status(), is_upgraded=False)
+    monkeypatch.setattr(Client, "get_status", lambda _: status)
+    Path("model.onnx").write_bytes(create_model(64))
+    for command in (
+        ("credential", "create", "before-upgrade", "--enroll"),
+        ("part-type", "create", "before-upgrade", "--extractor", "model.onnx"),
+    ):
+        assert f"{command[3]} before every node runs" in admin_cli.read_error(*command)
+    assert "before-upgrade" not in [item.subject for item in admin_client.list_credentials()]
+    assert "before-upgrade" not in [item.name for item in admin_client.list_part_types()]

@@ -48,6 +48,7 @@ def test_known_defects_and_decisions_are_recorded_across_an_upgrade(tmp_path, pr
             sync_station()
 
             upgrade_node(0)
+            assert not client.get_status(**LIMIT).is_upgraded
             with pytest.raises(errors.ConflictError, match="before every node runs this release"):
                 client.count_verdicts("door", **LIMIT)
             with pytest.raises(errors.ConflictError, match="before every node runs this release"):

@@ -8,7 +8,14 @@ from typing import Annotated
 
 import typer
 
-from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, ReasonOption, open_client
+from refbank.cli.options import (
+    DEFAULT_CONFIG,
+    ConfigOption,
+    JsonOption,
+    ReasonOption,
+    open_client,
+    require_upgrade,
+)
 from refbank.cli.output import print_backup_state, print_json, print_records
 from refbank.client.enrollment import redeem_code
 from refbank.concurrency import run_coroutine
@@ -110,7 +117,9 @@ def create_credential(
             typer.echo(f"Note: part_type={name!r} does not exist yet.", err=True)
         if site is not None and site not in (sites := sorted({m.site for m in members})):
             raise InvalidInputError(f"no node has site={site!r}; the sites are {sites}")
-        if not enroll:
+        if enroll:
+            require_upgrade(status, "--enroll")
+        else:
             _prepare_directory(directory, certificate)
         issued = client.create_credential(
             role,

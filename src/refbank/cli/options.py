@@ -8,7 +8,8 @@ from typing import Annotated
 import typer
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError
+from refbank.errors import ConflictError, NotFoundError
+from refbank.protocol.messages import ClusterStatus
 
 DEFAULT_DIRECTORY = Path("refbank-cluster")
 DEFAULT_CONFIG = DEFAULT_DIRECTORY / "client.toml"
@@ -47,3 +48,12 @@ def open_client(config_path: Path) -> Client:
             "pass --config or set REFBANK_CONFIG"
         )
     return Client.from_config(config_path)
+
+
+def require_upgrade(status: ClusterStatus, option: str) -> None:
+    """Refuse `option` before a command's first write, if a later request would be refused."""
+    if not status.is_upgraded:
+        raise ConflictError(
+            f"cannot use {option} before every node runs this release; upgrade and start, or "
+            "remove, the nodes that `refbank status` does not list with it"
+        )

@@ -19,6 +19,7 @@ from refbank.cli.options import (
     PartTypeArgument,
     ReasonOption,
     open_client,
+    require_upgrade,
 )
 from refbank.cli.output import (
     format_time,
@@ -109,6 +110,8 @@ def create_part_type(
             )
         dimension, extractor_id = model.dimension, model.extractor_id
     with open_client(config) as client:
+        if extractor is not None:
+            require_upgrade(client.get_status(), "--extractor")
         part_type = client.create_part_type(
             name,
             256 if dimension is None else dimension,

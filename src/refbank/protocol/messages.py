@@ -250,6 +250,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     nodes: tuple[NodeStatus, ...]
     part_types: tuple[PartTypeStatus, ...]
     problems: tuple[Problem, ...] = ()
+    is_upgraded: bool = False  # every node, running or not, has release 0.6.0 or a later one
 
 
 class StationStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -25,6 +25,7 @@ from refbank.protocol.messages import (
 from refbank.release import RELEASE
 from refbank.server.cluster import keys
 from refbank.server.cluster.backups import list_backup_problems
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.held_uploads import decode_held_entries
@@ -248,7 +249,10 @@ class Reporter:
                 )
             )
         status = ClusterStatus(
-            has_quorum=has_quorum, nodes=tuple(nodes), part_types=tuple(part_types)
+            has_quorum=has_quorum,
+            nodes=tuple(nodes),
+            part_types=tuple(part_types),
+            is_upgraded=self._catalog.feature_level >= FEATURE_LEVEL_0_6,
         )
         reported = [problem for report in reports.values() for problem in report.problems]
         reported += list_late_publications(status, time.time())

@@ -33,7 +33,7 @@ from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_re
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.database import DATABASE_FILE_NAME, read_stored_properties
 from refbank.station.inspection.calibration_export import export_to_file
-from refbank.station.service.config import read_service_config
+from refbank.station.service.config import ServiceConfig, read_service_config
 from refbank.station.service.main import open_station, run_service
 from refbank.system.files import check_file_owner, check_suffix
 
@@ -47,6 +47,29 @@ StationConfigOption = Annotated[
 StateDirectoryOption = Annotated[
     Path | None, typer.Option(help="A Station's state directory, in place of --config.")
 ]
+PartTypeOption = Annotated[
+    str | None, typer.Option(help="Required if the configuration has other_part_types.")
+]
+
+
+def _select_directory(config: ServiceConfig, part_type: str | None) -> Path:
+    """As in the service's requests, none of several part types is the default."""
+    directories = config.list_state_directories()
+    if part_type is None and len(directories) == 1:
+        return config.state_directory
+    if part_type is None or part_type not in directories:
+        raise InvalidInputError(
+            f"part_type={part_type!r:.200}; pass --part-type with one of {sorted(directories)}"
+        )
+    return directories[part_type]
+
+
+def _find_directory(config: Path, state_directory: Path | None, part_type: str | None) -> Path:
+    if state_directory is None:
+        return _select_directory(read_service_config(config), part_type)
+    if part_type is not None:
+        raise InvalidInputError("--state-directory has one part type, so it excludes --part-type")
+    return state_directory
 
 
 @application.command("serve")
@@ -68,12 +91,13 @@ def _print_calibration(calibration: Calibration, as_json: bool) -> None:
 def export_calibration(
     path: Annotated[Path, typer.Argument(help="The .zip file to write.")],
     config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    part_type: PartTypeOption = None,
     state_directory: StateDirectoryOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Save the calibration and the known defects. The station may be running, or gone."""
     check_suffix(path, ".zip")
-    directory = state_directory or read_service_config(config).state_directory
+    directory = _find_directory(config, state_directory, part_type)
     properties = read_stored_properties(directory / DATABASE_FILE_NAME)
     with redirect_summary(path):
         _print_calibration(export_to_file(directory, properties, path), as_json)
@@ -86,14 +110,15 @@ def import_calibration(
         bool, typer.Option("--allow-other-station", help="The same camera had another station ID.")
     ] = False,
     config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    part_type: PartTypeOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Continue a replaced PC's calibration. Stop the service first, or use PUT /v1/calibration."""
     service_config = read_service_config(config)
-    check_file_owner(service_config.state_directory / DATABASE_FILE_NAME)
+    check_file_owner(_select_directory(service_config, part_type) / DATABASE_FILE_NAME)
     with (
         Client.from_config(service_config.client_config) as client,
-        open_station(client, service_config) as station,
+        open_station(client, service_config, part_type) as station,
     ):
         station.wait_until_ready()
         calibration = station.import_calibration(path, allow_other_station=allow_other_station)
@@ -110,13 +135,14 @@ def list_verdicts(
     limit: Annotated[int, typer.Option(min=1, help="Most verdicts to show.")] = 100,
     cursor: Annotated[int | None, typer.Option(min=1, help="Continue a listing.")] = None,
     config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    part_type: PartTypeOption = None,
     state_directory: StateDirectoryOption = None,
     as_json: JsonOption = False,
     as_csv: verdicts.CsvOption = False,
 ) -> None:
     """List this station's stored verdicts, newest first. The station may be running."""
     verdicts.check_formats(as_json, as_csv)
-    directory = state_directory or read_service_config(config).state_directory
+    directory = _find_directory(config, state_directory, part_type)
     if not (directory / DATABASE_FILE_NAME).exists() and not (directory / AUDIT_FILE_NAME).exists():
         raise InvalidInputError(f"state_directory={directory} has no station's state")
     times = parse_selection(None, since, until)
@@ -182,6 +208,7 @@ def _print_explanation(explanation: Explanation) -> None:
 def explain_part(
     part_id: Annotated[str, typer.Argument(help="The part_id that the inspection was given.")],
     config: StationConfigOption = DEFAULT_STATION_CONFIG,
+    part_type: PartTypeOption = None,
     state_directory: StateDirectoryOption = None,
     client_config: Annotated[
         Path | None,
@@ -195,9 +222,8 @@ def explain_part(
     The station may be running.
     """
     if state_directory is None:
-        service_config = read_service_config(config)
-        state_directory = service_config.state_directory
-        client_config = service_config.client_config
+        client_config = read_service_config(config).client_config
+    state_directory = _find_directory(config, state_directory, part_type)
     if not state_directory.is_dir():
         raise InvalidInputError(f"state_directory={state_directory} is not a directory")
     path = state_directory / AUDIT_FILE_NAME

@@ -84,6 +84,8 @@ def test_a_part_is_added_once_and_removed_with_its_reason(
         admin_client.evaluate_version(name)
     with pytest.raises(errors.NotFoundError, match="no version yet"):
         admin_client.evaluate_version(name, threshold=1)
+    with pytest.raises(errors.InvalidInputError, match="control character"):
+        admin_client.remove_evaluation_part(name, PART_ID + "\udcfc", reason="a Latin-1 file name")
     admin_cli.read_text("evaluation-set", "remove", name, PART_ID, "--reason", "mislabelled")
     command = "evaluation-set", "remove", name, PART_ID, "--reason", "mislabelled"
     assert "has no part_id" in admin_cli.read_error(*command)

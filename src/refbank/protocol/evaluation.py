@@ -67,6 +67,10 @@ class PartRemovalQuery(RequiredReasonQuery, frozen=True, kw_only=True, forbid_un
     part_id: PartId
     request_id: RecordId | None = None  # as in ChangeQuery
 
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        check_printable(part_id=self.part_id)  # Without its surrogates, it may name another part.
+
 
 class EvaluationPart(msgspec.Struct, frozen=True, kw_only=True):
     part_id: str

@@ -1,9 +1,16 @@
+import io
+
 import numpy as np
 import pytest
 from PIL import Image
 
 from refbank import errors
-from refbank.client.heat_maps import ABOVE_THRESHOLD_COLOR, MISSING_COLOR, write_heat_map
+from refbank.client.heat_maps import (
+    ABOVE_THRESHOLD_COLOR,
+    MISSING_COLOR,
+    render_overlay,
+    write_heat_map,
+)
 
 
 def test_patches_are_row_major_and_only_those_above_the_threshold_are_red(tmp_path):
@@ -29,3 +36,11 @@ def test_bad_arguments_are_refused(tmp_path, grid_shape, threshold):
     with pytest.raises(errors.InvalidInputError):
         write_heat_map(np.ones(6), grid_shape, tmp_path / "map.png", threshold)
     assert not (tmp_path / "map.png").exists()
+
+
+@pytest.mark.parametrize(
+    ("size", "expected_size"), [((4096, 1), (1024, 1)), ((1200, 1600), (768, 1024))]
+)
+def test_an_overlay_of_a_large_image_keeps_its_aspect_ratio(size, expected_size):
+    overlay = render_overlay(Image.new("L", size), np.ones((2, 2)), threshold=2)
+    assert Image.open(io.BytesIO(overlay)).size == expected_size

@@ -177,6 +177,7 @@ def test_one_service_inspects_images_of_several_part_types(line, cluster):
             assert verdict["defect_box"] == {"left": 24, "top": 96, "right": 48, "bottom": 112}
             assert Image.open(io.BytesIO(base64.b64decode(verdict["heat_map"]))).size == (192, 128)
             assert call("/v1/inspect", DEFECT[:-100])["outcome"] == "not_inspected"
+            assert "TIFF or BMP" in call("/v1/inspect", b"GIF89a")["reason"]
             call("/v1/approve", line.sample_patches(20).tobytes(), shape="20,8", status=400)
             call = functools.partial(service.call, part_type=other.part_type)
             call("/v1/approve", line.sample_patches(20).tobytes(), shape="20,8")

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
-from PIL import Image, ImageOps
+from PIL import Image
 
 from refbank.errors import InvalidInputError
 from refbank.system.files import check_suffix, open_private_file
@@ -52,8 +52,9 @@ def write_heat_map(
 
 def render_overlay(image: Image.Image, distances: NDArray[Any], threshold: float | None) -> bytes:
     """Return a PNG of `image`, at most 1,024 pixels on a side, tinted by a grid of `distances`."""
-    if max(image.size) > _MAX_OVERLAY_PIXELS:
-        image = ImageOps.contain(image, (_MAX_OVERLAY_PIXELS,) * 2, Image.Resampling.BILINEAR)
+    if (scale := _MAX_OVERLAY_PIXELS / max(image.size)) < 1:
+        width, height = (max(1, round(size * scale)) for size in image.size)
+        image = image.resize((width, height), Image.Resampling.BILINEAR)
     is_above = distances > (math.inf if threshold is None else threshold)
     opacity = np.where(np.isnan(distances), 0, np.where(is_above, *_OVERLAY_OPACITIES))
     colors, mask = (

@@ -25,6 +25,7 @@ from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import PixelBox, Verdict
 from refbank.system.files import read_unless_damaged, write_file_atomically
 from refbank.system.priority import get_gate
+from refbank.vectors import convert_to_array
 
 _MODEL_FILE_NAME = "extractor.onnx"
 
@@ -117,6 +118,7 @@ class ImageInput:
             rows = patches.reshape(-1, extractor.dimension)
             return rows, ImageGrid(image, extractor.grid_shape)
         if self._binding.decline_extractor() is not None and self._bank.extractor_id is None:
+            convert_to_array(part, "the part")  # A body of an unknown format has its own error.
             raise InvalidInputError(
                 f"part_type={self._bank.part_type!r} has an extractor, so pass an image: a path, a "
                 "file's bytes or a PIL image. A program that runs the same model itself passes "

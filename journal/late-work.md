@@ -117,6 +117,15 @@ A merger that scoring saturates still loses its merge to an idle node: 48,000 ro
   These two have no test. They depend on which packets a full queue drops, and at a rate that always fails, no implementation could pass.
 - If other programs saturate the merger in the middle of a merge of 420 s, the call starts again at half speed, and the version takes over 15 minutes.
 
+### Two faults among three nodes
+
+Every majority then includes a faulty node. In three runs of each pair ([the table](../docs/benchmarks.md#longest-gaps)), a slow link beside
+a slow disk published nothing for 180 s in all three, and beside a killed node in two. A slow disk beside a killed node took 170 to 210 s. Five
+nodes passed all 30 runs. In the one log that I read, etcd often had no leader, most transactions timed out, and a version was committed about once a minute.
+
+An fsync of 1.5 s exceeds etcd's election timeout of 1 s, so I tried 3 s, in single runs. Both pairs with the slow link still failed, the slow disk
+beside a killed node took 207 s instead of 124, and a killed leader delayed a publication by 8 s. The default stays.
+
 ## Scoring yields to the deadline
 
 Two things broke P5 by calculation. Admission counted three idle nodes as 1.8, and so accepted 756 s of one node's work. And a starved call started

@@ -163,7 +163,8 @@ not run at full size.
 - **Every replica downloads from the storage group.** Three tunnels bound a busy bank's large version (74 GB
   in 64 s), its first one, and the relief of a suddenly busy bank, while the scoring machines send nothing.
   Replicas that pass blobs on would divide that by their number. Twelve downloads at once also finish
-  later than the first four would; I did not compare the two limits.
+  later than the first four would; I did not compare the two limits. It was not built for 0.6.0: at first, a
+  suddenly busy bank's only replicas are the overloaded ones, so they would add little to the three sources.
 - **A saturated link has no backpressure.** Its node serves a third of what the link carries, because the
   other parts time out in transit, and clients then send them again through gateways.
 - **The fill takes six times its limit, and the second was slower than the first.** The storage machines are half

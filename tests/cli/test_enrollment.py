@@ -17,6 +17,7 @@ BUNDLE = enrollment.ClientBundle(endpoints=(), token="token", site=None, certifi
 
 def test_a_code_works_once_over_tls_and_no_node_stores_the_token(cli):
     with LocalCluster(Path("cluster").absolute(), 1, tls=True) as cluster:
+        assert cluster.create_client().get_status().is_upgraded  # before the level is stored
         create = ("credential", "create", "p01-s08", "--enroll", "-c", cluster.client_config_path)
         issued, revoked = cli.read_json(*create), cli.read_json(*create)
         assert [path.name for path in Path().iterdir()] == ["cluster"]

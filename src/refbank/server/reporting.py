@@ -27,6 +27,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.backups import list_backup_problems
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.features import FeatureLevel
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.held_uploads import decode_held_entries
 from refbank.server.ledger.tail import Tail
@@ -252,7 +253,8 @@ class Reporter:
             has_quorum=has_quorum,
             nodes=tuple(nodes),
             part_types=tuple(part_types),
-            is_upgraded=self._catalog.feature_level >= FEATURE_LEVEL_0_6,
+            # The stored level lags after a new cluster's start, and after the last node's upgrade.
+            is_upgraded=FeatureLevel(self._coordinator).compute_common_level() >= FEATURE_LEVEL_0_6,
         )
         reported = [problem for report in reports.values() for problem in report.problems]
         reported += list_late_publications(status, time.time())

@@ -2,7 +2,7 @@
 
 # The magnetic tile images. Without them, only synthetic features are measured.
 IMAGE_DIRECTORY ?=
-# Divides the sizes of the banks and fleets. 40 checks each command in a few minutes.
+# Divides the sizes of the banks and fleets. With 40, each command takes a few minutes.
 SIZE_DIVISOR ?= 1
 # A Python in which an earlier release is installed, for the search on one core.
 BASELINE_PYTHON ?=
@@ -58,9 +58,10 @@ benchmark-node: install free-threaded-kernels $(REAL_BANK)
 	$(FREE_THREADED_DIRECTORY)/bin/python -m benchmarks.scoring.rate --capacity $(ROW_COUNT) \
 	  --profile clustered --cores-per-node 20
 
+# The second command also fails if it misses a latency target, which must not end the run.
 benchmark-faults: install $(REAL_BANK)
 	$(RATE) $(BANK_DIRECTORY:%=--bank-directory %) --node-count 3 --faults pause kill compaction
-	$(BENCHMARK).scoring.fairness --tls --node-count 1 --period-seconds 4 --round-count 3
+	-$(BENCHMARK).scoring.fairness --tls --node-count 1 --period-seconds 4 --round-count 3
 
 benchmark-station: install $(REAL_BANK)
 	$(BENCHMARK).replicas.station $(BANK_DIRECTORY:%=--features-directory %) --full-bank \

@@ -188,6 +188,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [The manual](manual.md)
 - [Inputs that were misread](misread-inputs.md)
 - [Release review](release-review.md)
+- [Checking the upgrade from 0.5.0](upgrade-to-0.6.md)
 - [What releases 0.2.0 to 0.5.0 changed, in full](earlier-releases.md)
 - [The status page](status-page.md)
 - [The console](console.md)

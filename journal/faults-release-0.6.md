@@ -39,7 +39,8 @@ The cause is in that fault. It waits until every node has collected a base of a 
 separated that version from `stable`, whose three bases a node's disk image rightly still held. The aborted run
 recorded no final snapshots, so the checker also listed 265 writes as unpublished. The nodes' logs show each of
 the 192 contributions among them committed within 37 s. The fault needs one `publish_until_compacted` before
-its loop, which this release lacks; `make test` does not run it.
+its loop, which this release lacks; `make test` does not run it. With that line added to 60520430, the same seed
+and faults had no violation in 192 versions, 11,665 scores and 920 acknowledged writes.
 
 Two runs were stopped, and their histories are unchecked. The first attempt of 9701 shared a saturated disk
 with the test suite. After a power loss in its fifth fault, a bare majority took 196 s to publish, with
@@ -100,4 +101,4 @@ between the protection and the disaster, the control passed and the option still
 - The loss of the merger in a later divided merge; a move with full disks or a partition.
 - AWS itself, a restore beside a running follower, and the containers.
 - Decisions in the console, and enrollment, while nodes fail.
-- A long or large-bank campaign on the final code. The four complete runs had 95 of the 246 kinds of fault.
+- A long or large-bank campaign on the final code. The table's four runs had 95 of the 246 kinds of fault.

@@ -38,8 +38,8 @@ Seed 9706, with SQLite and six chosen faults on 605c8cf2, **failed** in its fift
 The cause is in that fault. It waits until every node has collected a base of a version, but no compaction had
 separated that version from `stable`, whose three bases a node's disk image rightly still held. The aborted run
 recorded no final snapshots, so the checker also listed 265 writes as unpublished. The nodes' logs show each of
-the 192 contributions among them committed within 37 s. The fault needs one `publish_until_compacted` before
-its loop, which this release lacks; `make test` does not run it. With that line added to 60520430, the same seed
+the 192 contributions among them committed within 37 s. The fault needed one `publish_until_compacted` before
+its loop, which it now has; `make test` does not run it. With that line added to 60520430, the same seed
 and faults had no violation in 192 versions, 11,665 scores and 920 acknowledged writes.
 
 Two runs were stopped, and their histories are unchecked. The first attempt of 9701 shared a saturated disk

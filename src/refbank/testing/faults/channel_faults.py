@@ -166,6 +166,7 @@ def kill_at_each_promotion_step(testbed: FaultTestbed) -> None:
         repeat_in_background(lambda: _observe_stable(testbed)),
         ThreadPoolExecutor(1) as pool,
     ):
+        publish_until_compacted(testbed)  # No node collects a base that `stable` has too.
         for name in PROMOTION_FAILPOINTS:
             versions = _publish_old_versions(testbed)
             if name == "promotion-after-layout":

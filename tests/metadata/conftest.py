@@ -85,6 +85,17 @@ class StorageNode:
             raise UnavailableError("the node is paused")
         return await handler(request)
 
+    async def wait_for_peer_port(self):
+        """A sole voter is admitted without that port, which a child process opens."""
+        address = urlsplit(self.config.member.etcd_peer_url)
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while True:
+                with contextlib.suppress(ConnectionRefusedError):
+                    _, writer = await asyncio.open_connection(address.hostname, address.port)
+                    writer.close()
+                    return
+                await asyncio.sleep(0.05)
+
     def pause(self):
         """Stop its etcd and its exchanges of progress. It stays admitted."""
         self._is_paused = True

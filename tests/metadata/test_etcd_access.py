@@ -2,7 +2,6 @@
 
 import asyncio
 import ssl
-from urllib.parse import urlsplit
 
 import pytest
 from aiohttp import web
@@ -34,22 +33,9 @@ def omit_loopback_names(monkeypatch):
     monkeypatch.setattr(certificates, "_LOOPBACK_HOSTS", ())
 
 
-async def wait_until_listening(url):
-    address = urlsplit(url)
-    while True:
-        try:
-            _, writer = await asyncio.open_connection(address.hostname, address.port)
-        except ConnectionRefusedError:
-            await asyncio.sleep(0.05)
-        else:
-            writer.close()
-            return
-
-
 async def request_both_ports(node, key_pair, directory):
     """Return the answers, or the errors, of `node`'s client port and peer port."""
-    # A sole voter is admitted without its peer port, which a child process opens.
-    await wait_until_listening(node.config.member.etcd_peer_url)
+    await node.wait_for_peer_port()
     (directory / "client.pem").write_bytes(key_pair.certificate + key_pair.private_key)
     context = ssl.create_default_context(cafile=node.config.ca_certificate)
     context.load_cert_chain(directory / "client.pem")

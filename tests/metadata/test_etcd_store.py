@@ -118,6 +118,7 @@ async def test_every_etcd_port_requires_a_client_certificate(create_cluster):
         assert node.find_etcd().net_connections("inet") == []
         context = ssl.create_default_context(cafile=node.config.ca_certificate)
         client = EtcdClient(list, context)
+        await node.wait_for_peer_port()
         for url in (member.etcd_client_url, member.etcd_peer_url):
             with pytest.raises(UnavailableError, match=r"did not answer|is unreachable"):
                 await client.post_request(url, "kv/txn", {})

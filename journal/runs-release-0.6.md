@@ -121,3 +121,63 @@ With both changes:
 | 0.6.0, 3 | 26, 59, 4.35 | 27, 56, 3.85 | 50, 241, 3.53 | 3 |
 
 The outliers of 154 and 241 ms are unexplained. With a GIL, the node is near its limit at these rates.
+
+Zen 3 again, on commit 55461932 with both changes, in trials of 8 s. No part was refused, and no answer was wrong:
+
+| Run | 520 parts/s | 660 parts/s | 800 parts/s |
+| --- | --- | --- | --- |
+| 0.5.0, 1 | 29, 75, 7.6 | 34, 87, 7.4 | 48, 131, 7.2 |
+| 0.5.0, 2 | 30, 84, 7.3 | 34, 89, 7.2 | 52, 150, 7.2 |
+| 0.5.0, 3 | 29, 71, 7.6 | 35, 78, 7.3 | 64, 204, 7.3 |
+| 0.6.0, 1 | 31, 90, 8.0 | 36, 84, 7.8 | 57, 211, 7.0 |
+| 0.6.0, 2 | 33, 73, 8.4 | 50, 127, 8.2 | 50, 231, 7.1 |
+| 0.6.0, 3 | 31, 81, 8.0 | 35, 86, 7.8 | 53, 187, 7.1 |
+
+**Most of the gap is gone, but not all.** Below saturation, a part takes 5 to 15% more CPU time than in 0.5.0 on these cores.
+That was not profiled.
+
+## One core
+
+`benchmarks.search.one_core --kinds raw --part-count 8 --seed 60613`, each workload on its own core of a busy Zen 5 machine:
+
+| Bank | ms a part (range of runs) | Flat Faiss, ms | Panorama, ms | `top_count=5`, ms | Build, s | Memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| `clustered` | 4.3 (3.6 to 4.9) | 4,791 | 213 | 2.4 | 20 | 1.19 |
+| `overlapping` | 20.3 (17.9 to 23.2) | 4,769 | 1,686 | 9.3 | 16 | 1.21 |
+| `isotropic` | 35.1 (34.4 to 38.8) | 4,905 | 2,805 | 6.1 | 16 | 1.27 |
+| `diffuse` | 175 (169 to 185) | 4,729 | 6,430 | 31.4 | 13 | 1.28 |
+
+On 200,000 real rows of 1,536 dimensions, a part took 64 ms. Beside it, flat Faiss took 2,595 ms, IVF-PQ 89 and 171 at a recall
+of 99.17 and 99.97%, and HNSW 480 and 1,130 at 99.66 and 99.95%.
+
+## Uploads and part types
+
+One run on Zen 3, with `benchmarks.control.part_types` beside the two upload benchmarks, on other cores but the same disk.
+So it does not show whether the code has slowed since [the earlier runs](runs-before-0.6.md#uploads).
+
+| | Result |
+| --- | --- |
+| Acknowledgements/s of 64 real rows; of 4,000 | 143; 26 |
+| A storm of 7,200 uploads | All in 51 s. Live parts had a p99 of 40 ms instead of 16, and none was refused |
+| Creating one of 3,000 part types | 51 ms |
+| One upload to each: all acknowledged; all published | 187; 229 s, without a false outage |
+
+The benchmark of part types reached a timeout of 400 s before it printed its idle figures. The cause was not examined.
+
+## Detection and merge quality
+
+These were measured again, on images reduced to 224 x 224, and [the manual](../docs/benchmarks.md#detection-on-real-parts) has them.
+The AUROC is within 0.002 of release 0.4.0's, and each radius within 0.003. On the line, the ratio reached 1.133 at version 200.
+
+## What was not measured
+
+The manual's other figures are from [commits between the releases](runs-before-0.6.md): the search of 2M real rows, the station, the
+interfaces, the faults, the publication time, the gate, the images and the fleet. These have no figure at full size:
+
+- A compaction of 2M real rows under load. With 50,000 rows, it refused no part.
+- `clustered` on 20 cores with this code, and the interfaces at 10M rows.
+- The burst of 2,400 uploads, since admission no longer counts the group's idle nodes.
+
+Each command of `make benchmark benchmark-scale SIZE_DIVISOR=40` ran once, all at the same time, and `benchmarks.scoring.rate` with trials of
+2 s. Of the 25, 23 succeeded. `fairness` missed its latency target on that machine, and `replicas.station` was stopped after
+420 s, in its updates.

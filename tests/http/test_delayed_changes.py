@@ -67,15 +67,17 @@ async def test_a_late_attempt_undoes_no_later_member_change(tmp_path, monkeypatc
         member = cluster.members[index]
         monkeypatch.setattr(Transport, "open_response", record_request)
         async with AsyncClient(cluster.endpoints[:1], cluster.admin_token) as client:
+            accepted = []  # A call is repeated if the new cluster stores its members meanwhile.
             for method in methods.split():
                 if method == "PUT":
                     await client.add_member(member)
                 else:
                     await client.remove_member(member.node_id)
-            arguments, options = requests[0]
+                accepted.append(requests[-1])
+            arguments, options = accepted[0]
             with pytest.raises(ConflictError, match="revision"):
                 await Transport.request_bytes(*arguments, **options)
-            arguments, options = requests[1]  # A repetition succeeds.
+            arguments, options = accepted[1]  # A repetition succeeds.
             await Transport.request_bytes(*arguments, **options)
             members = [node.member for node in (await client.get_status()).nodes]
             assert (member in members) == (method == "PUT")

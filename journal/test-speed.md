@@ -65,3 +65,17 @@ it is open, and the others drew theirs at random from 7,333. With 32 workers, th
 second, so a cluster of three nodes that is closed for 5 s loses a port in about 0.7% of cases. Tests
 now draw ports in turn, from one counter file. A range for each worker would be worse, because a
 test's second cluster would then often take the ports of its first.
+
+## Release 0.6.0
+
+On 32 Zen 5 cores, pytest takes 10 to 14 minutes for 4,670 tests, beside other work. With the installation
+before it and the free-threaded tests after it, `.ci/run` takes about 16, which misses the target of 12. The suite of
+this release was not run on 2 cores and 24 GiB.
+
+Three intermittent failures each assumed a state that a test had not established:
+
+| Test | Cause |
+| --- | --- |
+| The kernels' self-check | A workspace that was too small was discarded with its counters, so the totals depended on the worker's earlier tests |
+| etcd's access | A sole voter is admitted before a child process has opened its peer port |
+| A late member change | A new cluster stored its members between the client's two requests. The client rightly repeated its call, and the test replayed the wrong attempt |

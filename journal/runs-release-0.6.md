@@ -169,6 +169,9 @@ The benchmark of part types reached a timeout of 400 s before it printed its idl
 These were measured again, on images reduced to 224 x 224, and [the manual](../docs/benchmarks.md#detection-on-real-parts) has them.
 The AUROC is within 0.002 of release 0.4.0's, and each radius within 0.003. On the line, the ratio reached 1.133 at version 200.
 
+One stained tile among 99 calibration images lowers the detection at 1% from 40 to 36% with ResNet-50, and from
+39 to 25% with DINOv2. With `exclude_outliers=False`, it falls to 1 and 14%.
+
 ## What was not measured
 
 The manual's other figures are from [commits between the releases](runs-before-0.6.md): the search of 2M real rows, the station, the
@@ -181,3 +184,6 @@ interfaces, the faults, the publication time, the gate, the images and the fleet
 Each command of `make benchmark benchmark-scale SIZE_DIVISOR=40` ran once, all at the same time, and `benchmarks.scoring.rate` with trials of
 2 s. Of the 25, 23 succeeded. `fairness` missed its latency target on that machine, and `replicas.station` was stopped after
 420 s, in its updates.
+
+`benchmarks.verdicts.fleet cluster` fails its check of the list. By the code, its simulated answers lack the later `extent`, so the
+node names each station as one that has lost its verdicts. That is not fixed.

@@ -72,10 +72,11 @@ On 32 Zen 5 cores, pytest takes 10 to 14 minutes for 4,670 tests, beside other w
 before it and the free-threaded tests after it, `.ci/run` takes about 16, which misses the target of 12. The suite of
 this release was not run on 2 cores and 24 GiB.
 
-Three intermittent failures each assumed a state that a test had not established:
+Four intermittent failures each assumed a state that a test had not established:
 
 | Test | Cause |
 | --- | --- |
 | The kernels' self-check | A workspace that was too small was discarded with its counters, so the totals depended on the worker's earlier tests |
 | etcd's access | A sole voter is admitted before a child process has opened its peer port |
+| A paused writer in a move | The test expected the node that it had called to store the upload, but another node of the group did. A slow node forwards uploads |
 | A late member change | A new cluster stored its members between the client's two requests. The client rightly repeated its call, and the test replayed the wrong attempt |

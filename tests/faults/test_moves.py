@@ -253,14 +253,15 @@ def test_paused_writers_of_the_source_count_the_target(cluster, client, pool):
     wait_for_stop = cluster.arm_failpoint("ingest-after-replication", "stop")
     with cluster.create_group_client([3]) as paused_client:
         holding = pool.submit(bank.hold_rows, paused_client)
-        assert wait_for_stop() == 3
+        index = wait_for_stop()  # Node 3 forwards the upload if it is slower than its peers.
         try:
+            assert index in GROUPS["second"]
             bank.move_to("main")
-            cluster.wait_until_freed(bank.name, (4, 5))
+            cluster.wait_until_freed(bank.name, set(GROUPS["second"]) - {index})
         finally:
-            cluster.resume_node(3)
+            cluster.resume_node(index)
         client.approve_contribution(bank.name, holding.result(), **LIMIT)
-    cluster.wait_until_freed(bank.name, [3])
+    cluster.wait_until_freed(bank.name, [index])
 
     with cluster.hold_tasks(f"merge-{bank.name}"):  # This merge commits after the move.
         receipt = bank.submit_rows()

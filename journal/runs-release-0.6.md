@@ -185,5 +185,5 @@ Each command of `make benchmark benchmark-scale SIZE_DIVISOR=40` ran once, all a
 2 s. Of the 25, 23 succeeded. `fairness` missed its latency target on that machine, and `replicas.station` was stopped after
 420 s, in its updates.
 
-`benchmarks.verdicts.fleet cluster` fails its check of the list. By the code, its simulated answers lack the later `extent`, so the
-node names each station as one that has lost its verdicts. That is not fixed.
+`benchmarks.verdicts.fleet cluster` failed its check of the list, because its simulated answers lacked the later `extent`.
+With it, the check passes for 90 stations.

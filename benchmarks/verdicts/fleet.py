@@ -63,6 +63,7 @@ class Fleet:
         )
         self.totals, self.report_seconds, self.failure_count = Counter(), [], 0
         self.answer_times, self.unconfirmed_ids = [], set()
+        self.extent = verdicts.TrailExtent(oldest_at=time.time(), oldest_version=1)
 
     async def answer_query(self, name, station_id, query, pass_count):
         fields = {"station_id": station_id, "outcome": "pass", "version": query.filter.version}
@@ -73,7 +74,7 @@ class Fleet:
         )
         for index, items in enumerate((records, ())):
             page = verdicts.AnswerPage(
-                answer_id="a", index=index, is_last=index > 0, verdicts=items
+                answer_id="a", index=index, is_last=index > 0, verdicts=items, extent=self.extent
             )
             await self.client.send_answer_page(name, station_id, query.query_id, page)
         self.answer_times.append(time.monotonic())

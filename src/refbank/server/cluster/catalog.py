@@ -50,7 +50,8 @@ CATALOG_FILE_NAME = "catalog"
 CATALOG_FORMAT_VERSION = 1
 MIN_FEATURE_LEVEL = 2  # of release 0.5.0; a node below it counts as down
 FEATURE_LEVEL_0_6 = 3  # the formats that release 0.6.0 adds, which a node of 0.5.0 cannot read
-FEATURE_LEVEL = FEATURE_LEVEL_0_6  # of this release
+FEATURE_LEVEL_0_7 = 4  # the formats that release 0.7.0 adds, which a node of 0.6.0 drops or refuses
+FEATURE_LEVEL = FEATURE_LEVEL_0_7  # of this release
 _MAX_LINEAGE_LENGTH = 8  # Each signed head lists these epochs.
 # A change to one of these changes the signed head of every part type.
 _STATEMENT_KEYS = frozenset({keys.IDENTITY, keys.FEATURE_LEVEL, keys.EPOCH, keys.EPOCH_LINEAGE})

@@ -85,6 +85,7 @@ class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     presented_version: int = 0
     gate_revision: int = 0  # rises with each change to the registered defects
     policy_revision: int = 0  # rises with each change to `policy`
+    policy_sequence: int = 0  # orders those changes across epochs; 0 if release 0.6.0 made the last
     known_revision: int = 0  # The earlier epochs' protections up to this revision are not lost.
     suspension: Suspension | None = None  # only under `auto`
 
@@ -92,6 +93,11 @@ class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     def protection_revision(self) -> int:
         """It rises with each change to the policy or to the protected defects."""
         return self.policy_revision + self.gate_revision
+
+    @property
+    def policy_order(self) -> int:
+        """Of two states, the one with the higher number has the later policy."""
+        return self.policy_sequence or self.policy_revision
 
     @property
     def signed_revision(self) -> int:

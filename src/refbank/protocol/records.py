@@ -19,6 +19,7 @@ from refbank.protocol.limits import MAX_SEQUENCE
 
 MAX_CHANGE_COUNT = 36  # of one transaction, in which each takes up to three operations
 _MAX_CONCURRENT_COUNT = 8 * MAX_CHANGE_COUNT  # updates of one part type, on all nodes of its group
+_SEQUENCES_PER_VERSION = 2048  # The first versions of two epochs differ by thousands.
 
 RecordId = Annotated[str, Meta(pattern=r"^[0-9a-f]{32}$", max_length=32)]
 BlobDigest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$", max_length=64)]
@@ -156,9 +157,20 @@ def create_audit_record(
     return msgspec.structs.replace(create_record(author, reason), audit=audit)
 
 
-def compute_next_sequence(previous: LedgerRecord | None, now: float) -> int:
-    """The time orders a record after a lost one, which a recovery may bring back."""
-    return max(previous.sequence + 1 if previous else 0, int(now * 1000))
+def compute_first_sequence(first_version: int) -> int:
+    """Return a sequence above those of all earlier epochs, whose lost changes may return.
+
+    Each restore and recovery raises `first_version` from 1. The result stays below 2**53.
+    """
+    return (first_version - 1) * _SEQUENCES_PER_VERSION
+
+
+def compute_next_sequence(previous: LedgerRecord | None, now: float, first_version: int) -> int:
+    """`now` only counts in the first epoch, in which release 0.6.0 has numbered by it too."""
+    return max(
+        previous.sequence + 1 if previous else 0,
+        compute_first_sequence(first_version) or int(now * 1000),
+    )
 
 
 def is_near_limit(value: int, limit: int, increment: int = 1) -> bool:

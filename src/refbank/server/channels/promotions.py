@@ -27,7 +27,7 @@ from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member
-from refbank.protocol.records import LedgerRecord, create_audit_record
+from refbank.protocol.records import LedgerRecord, compute_first_sequence, create_audit_record
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.channels.candidates import Candidates, has_lost_shards, is_recent
@@ -38,7 +38,13 @@ from refbank.server.channels.store import (
     write_state,
 )
 from refbank.server.channels.suspensions import apply_presented_revision, apply_repeated_revision
-from refbank.server.cluster.catalog import Catalog, Head, decode_head
+from refbank.server.cluster.catalog import (
+    FEATURE_LEVEL_0_7,
+    Catalog,
+    Head,
+    decode_first_version,
+    decode_head,
+)
 from refbank.server.concurrency import start_background_task
 from refbank.server.scoring.placement import Placement
 
@@ -107,6 +113,7 @@ class Promotions:
             return ChannelState(
                 gate_revision=state.gate_revision,
                 policy_revision=state.policy_revision,
+                policy_sequence=state.policy_sequence,
                 known_revision=state.known_revision,
             )
         block = state.block if state.policy == "auto" else None
@@ -284,12 +291,23 @@ class Promotions:
 
     # Decisions
 
+    def _compute_policy_sequence(self, snapshot: ChannelSnapshot) -> int:
+        """Return 0 while a node of release 0.6.0 remains, which would drop the field."""
+        if self._catalog.feature_level < FEATURE_LEVEL_0_7:
+            return 0
+        first_version = decode_first_version(snapshot.result.records)
+        return max(snapshot.state.policy_order + 1, compute_first_sequence(first_version))
+
     async def set_policy(
         self, archive: Archive, request: PolicyRequest, author: str
     ) -> ChannelSnapshot:
         while True:
             snapshot = await read_snapshot(archive.coordinator, archive.name)
-            if snapshot.state.policy == request.policy and snapshot.state.suspension is None:
+            sequence = self._compute_policy_sequence(snapshot)
+            # After a restore or a recovery, the same policy must outrank a lost change too.
+            is_latest = sequence <= snapshot.state.policy_order + 1
+            is_set = snapshot.state.policy == request.policy and snapshot.state.suspension is None
+            if is_set and is_latest:
                 await confirm_state(archive)
                 return snapshot
             revision = snapshot.state.policy_revision
@@ -302,6 +320,7 @@ class Promotions:
                 apply_repeated_revision(snapshot.state, MAX_SEQUENCE),
                 policy=request.policy,
                 policy_revision=revision + 1,
+                policy_sequence=sequence,
             )
             record = create_audit_record(
                 "promotion_policy",

@@ -76,7 +76,7 @@ class ChannelSnapshot:
 
 async def read_snapshot(coordinator: Coordinator, name: str) -> ChannelSnapshot:
     reads = [prefix + name for prefix in (keys.HEADS, keys.CHANNELS, keys.ROLLBACKS)]
-    result = await coordinator.transact(reads=reads)
+    result = await coordinator.transact(reads=[*reads, keys.FIRST_VERSION])
     head, state = decode_head(result.records, name), decode_channel_state(result.records, name)
     return ChannelSnapshot(name, head.pointer if head else NO_VERSION, state, result)
 

@@ -27,7 +27,7 @@ from refbank.server.archive.archive import Archive
 from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_head
+from refbank.server.cluster.catalog import decode_first_version, decode_head
 from refbank.server.concurrency import SharedCall
 from refbank.server.ingest.ledger import Ledger
 from refbank.server.ledger.records import encode_record_puts
@@ -116,7 +116,7 @@ class RecordSet(Ledger):
         return digest, await self._replicate_blobs(snapshot, [digest], content)
 
     def _decide_change(
-        self, change: Change, latest: LatestRecords, tail_ids: Collection[str]
+        self, change: Change, latest: LatestRecords, tail_ids: Collection[str], first_version: int
     ) -> Update | None:
         key, request_id = change.key, change.request_id
         record_id = request_id and blake3(f"{key}/{request_id}".encode()).hexdigest(16)
@@ -132,7 +132,9 @@ class RecordSet(Ledger):
             update.record,
             record_id=record_id or update.record.record_id,
             key=key,
-            sequence=compute_next_sequence(latest.get(key), update.record.created_at),
+            sequence=compute_next_sequence(
+                latest.get(key), update.record.created_at, first_version
+            ),
         )
         return Update(record, update.is_exclusive)
 
@@ -142,9 +144,10 @@ class RecordSet(Ledger):
         """Return for each change its update, its error, or else the latest record of its key."""
         latest, decisions = LatestRecords(self._compute_latest(snapshot)), list[Update | Outcome]()
         tail_ids = {record.record_id for record in snapshot.tail.records}
+        first_version = decode_first_version(snapshot.records)
         for change in changes:
             try:
-                if update := self._decide_change(change, latest, tail_ids):
+                if update := self._decide_change(change, latest, tail_ids, first_version):
                     latest.replace_record(change.key, update.record)
                 decisions.append(update or latest.get(change.key))
             except RefbankError as error:
@@ -167,7 +170,7 @@ class RecordSet(Ledger):
         name = self._name
         marker_keys = [keys.format_record_marker_key(name, change.key) for change in changes]
         while True:
-            snapshot = await self._read_snapshot(*marker_keys)
+            snapshot = await self._read_snapshot(keys.FIRST_VERSION, *marker_keys)
             decisions = await asyncio.to_thread(self._decide_changes, snapshot, changes)
             store_patches = functools.partial(self._store_patches, snapshot)
             stored = await gather_or_cancel(map(store_patches, changes, decisions))

@@ -298,6 +298,11 @@ class Catalog:
         """Return the time since the last confirmation; None if this process has had none."""
         return None if self._confirmed_at is None else time.monotonic() - self._confirmed_at
 
+    def get_removal_revision(self, name: str) -> int:
+        """Return 0 until the part type's first removal."""
+        marker = self._records.get(keys.REMOVAL_MARKERS + name)
+        return marker.revision if marker else 0
+
     def get_separate_stable(self, name: str) -> VersionPointer | None:
         """Return None while `stable` is the head."""
         state, head = self.channels.get(name), self.heads.get(name)

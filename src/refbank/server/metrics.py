@@ -12,6 +12,7 @@ from prometheus_client import Counter, Histogram, generate_latest
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from refbank.cluster_clock import get_cluster_time
 from refbank.protocol.messages import ClusterStatus, OpenStation, StationStatus
 from refbank.server.problems import count_tolerated_failures, list_storage_groups
 from refbank.server.score_refusals import ScoreRefusals
@@ -59,7 +60,7 @@ def _create_gauge(
 
 
 def _compute_age_seconds(count: int | None, oldest_at: float | None) -> float | None:
-    return None if count is None else max(time.time() - (oldest_at or math.inf), 0.0)
+    return None if count is None else max(get_cluster_time() - (oldest_at or math.inf), 0.0)
 
 
 # Each metric's description and the field of PartTypeStatus that holds its value.

@@ -2,14 +2,17 @@
 
 from __future__ import annotations
 
+import statistics
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from refbank.protocol.messages import ClusterStatus, Member, NodeStatus, Problem
-from refbank.quorum import compute_majority
+from refbank.quorum import compute_majority, is_majority
 from refbank.server.admission.backlog_limits import MAX_BACKLOG_AGE_SECONDS
 from refbank.server.cluster.orphan_markers import may_hold_orphans
 from refbank.server.cluster.peers import NodeState
 from refbank.storage.metadata import Record
+
+_MAX_CLOCK_OFFSET_SECONDS = 5.0
 
 
 def count_tolerated_failures(nodes: Sequence[NodeStatus]) -> int:
@@ -109,6 +112,18 @@ def list_space_problems(state: NodeState | None) -> Iterator[Problem]:
     if state is not None and state.can_write and state.upload_space_bytes == 0:
         message = "its data disk has only the reserve for removals left, so it stores no upload"
         yield Problem("disk_full", state.node_id, f"{message}; enlarge it")
+
+
+def list_clock_problems(node_id: str, peer_offsets: Sequence[float]) -> Iterator[Problem]:
+    """`peer_offsets` say by how much each storage node's clock is ahead of this node's."""
+    wrong = [offset for offset in peer_offsets if abs(offset) > _MAX_CLOCK_OFFSET_SECONDS]
+    if wrong and not is_majority(1 + len(peer_offsets) - len(wrong), 1 + len(peer_offsets)):
+        offset = statistics.median_low(wrong)
+        message = (
+            f"its clock is {abs(offset):.0f} s {'behind' if offset > 0 else 'ahead of'} those of "
+            f"{len(wrong)} of {len(peer_offsets)} other storage nodes; synchronize the clocks"
+        )
+        yield Problem("clock_offset", node_id, message)
 
 
 def create_old_release_problem(node_id: str) -> Problem:

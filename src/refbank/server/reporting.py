@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Mapping
 import msgspec
 import psutil
 
+from refbank.cluster_clock import CLUSTER_CLOCK, get_cluster_time
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.ledger import MergeProgress
@@ -35,6 +36,7 @@ from refbank.server.metrics import SCORE_REFUSALS
 from refbank.server.problems import (
     create_missing_report_problem,
     create_old_release_problem,
+    list_clock_problems,
     list_late_publications,
     list_problems,
     list_space_problems,
@@ -126,6 +128,7 @@ class Reporter:
         self._problem_sources: list[Callable[[], Iterable[Problem]]] = [
             lambda: SCORE_REFUSALS.list_problems(self._peers.member.node_id, time.monotonic()),
             lambda: list_space_problems(self._peers.get_state(self._peers.member)),
+            lambda: list_clock_problems(self._peers.member.node_id, CLUSTER_CLOCK.list_offsets()),
         ]
 
     def add_problem_source(self, list_own_problems: Callable[[], Iterable[Problem]]) -> None:
@@ -257,7 +260,7 @@ class Reporter:
             is_upgraded=FeatureLevel(self._coordinator).compute_common_level() >= FEATURE_LEVEL_0_6,
         )
         reported = [problem for report in reports.values() for problem in report.problems]
-        reported += list_late_publications(status, time.time())
+        reported += list_late_publications(status, get_cluster_time())
         reported += map(create_old_release_problem, self._peers.list_unsupported_ids())
         reported += list_backup_problems(records or {}, time.time())
         for member in reports:

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta
 
+from refbank.cluster_clock import get_cluster_time
 from refbank.errors import (
     AuthenticationError,
     NotFoundError,
@@ -251,7 +252,7 @@ class ContributionApi:
             contribution_id=get_contribution_id(request),
             retracted_by=credential.subject,
             reason=(await read_message(request, RetractionRequest)).reason,
-            retracted_at=time.time(),
+            retracted_at=get_cluster_time(),
         )
         ledger = await self._open_retractions(request)
         if credential.role == "station":
@@ -263,7 +264,10 @@ class ContributionApi:
         return create_json_response(await ledger.retract_contribution(retraction))
 
     async def retract_contributions(self, request: web.Request) -> web.Response:
-        message, retracted_at = await read_message(request, BulkRetractionRequest), time.time()
+        message, retracted_at = (
+            await read_message(request, BulkRetractionRequest),
+            get_cluster_time(),
+        )
         retractions = [
             Retraction(
                 contribution_id=validate_name(contribution_id, "contribution_id"),

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import asyncio
-import time
 from weakref import WeakKeyDictionary
 
 from aiohttp import web
 
+from refbank.cluster_clock import get_cluster_time
 from refbank.protocol.audit import RequiredReasonQuery
 from refbank.protocol.reviews import HeldContribution, NoveltyQuery, Rejection, RejectionRequest
 from refbank.server.api.audit import read_attribution
@@ -76,7 +76,7 @@ class ReviewApi:
         await archive.read_head()
         ranker = self._rankers.setdefault(archive, NoveltyRanker())
         ranking = await archive.fetcher.read_locally(
-            ranker.rank_contributions, archive.store.history, limit, time.time()
+            ranker.rank_contributions, archive.store.history, limit, get_cluster_time()
         )
         return create_json_response(ranking)
 
@@ -111,7 +111,7 @@ class ReviewApi:
         rejection = Rejection(
             rejected_by=request[CREDENTIAL_KEY].subject,
             reason=(await read_message(request, RejectionRequest)).reason,
-            rejected_at=time.time(),
+            rejected_at=get_cluster_time(),
         )
         contribution_id, reviews = get_contribution_id(request), await self._open_reviews(request)
         return create_json_response(await reviews.reject_contribution(contribution_id, rejection))

@@ -22,6 +22,7 @@ from typing import Any, TypeVar
 import msgspec
 from blake3 import blake3
 
+from refbank.cluster_clock import CLUSTER_CLOCK
 from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
@@ -81,6 +82,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     relayed: StateChanges | None = None
     own_changes: StateChanges | None = None  # as in Heartbeat
     peer_cursor: Cursor | None = None
+    unix_time: float | None = None  # by its own clock
 
 
 def rank_members(members: Iterable[Member], key: str) -> list[Member]:
@@ -263,6 +265,7 @@ class Peers:
             relayed=cursor and self._live_states.list_changes(cursor, splits_loaded=splits_loaded),
             own_changes=own_changes,
             peer_cursor=self._peer_states[node_id].cursor if splits_loaded else None,
+            unix_time=time.time(),
         )
 
     def _filter_descendants(
@@ -329,6 +332,8 @@ class Peers:
             self._peer_states.pop(node_id, None)
             self._uplinks.pop(node_id, None)
             return
+        if reply.unix_time is not None and member.group is not None and state.node_id == node_id:
+            CLUSTER_CLOCK.record_sample(node_id, reply.unix_time, sent_at)
         if own_changes and reply.peer_cursor and reply.peer_cursor[0] != own_changes.cursor[0]:
             self.own_state_changed.notify()  # The peer has restarted, and needs the whole state.
         has_changed = state != self._get_direct_state(state.node_id)
@@ -381,6 +386,7 @@ class Peers:
         elif self._reaches_voter:
             self._voter_reached_at = now
         self._round_started_at = now
+        CLUSTER_CLOCK.keep_nodes(self._catalog.members)
         if self._round_trip_seconds:  # If even the fastest peer is slow, this node's link is.
             self.link_delay.record_sample(min(self._round_trip_seconds.values()), now)
             self._round_trip_seconds.clear()

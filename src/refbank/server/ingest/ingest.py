@@ -5,12 +5,12 @@ from __future__ import annotations
 import asyncio
 import dataclasses
 import logging
-import time
 
 import msgspec
 from blake3 import blake3
 
 from refbank.banks.contributions import encode_contribution
+from refbank.cluster_clock import get_cluster_time
 from refbank.errors import OverloadedError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import (
@@ -231,7 +231,9 @@ class Ingest(Ledger):
         is_credible = upload.origins and keys.FIRST_VERSION in state.snapshot.records
         for item in upload.origins.originals if upload.origins and is_credible else ():
             if await self._verify_receipt(upload.station_id, item.digest, item.receipt_signature):
-                claimed_time = item.acknowledged_at and min(item.acknowledged_at, time.time())
+                claimed_time = item.acknowledged_at and min(
+                    item.acknowledged_at, get_cluster_time()
+                )
                 return parse_acknowledgement_time(item.receipt_signature) or claimed_time
         return None
 
@@ -239,7 +241,7 @@ class Ingest(Ledger):
         self, state: _UploadState, upload: Upload, blob: str, content: bytes | None
     ) -> Receipt | None:
         """Return None if `state` is outdated."""
-        now, original_time = time.time(), await self._find_original_time(state, upload)
+        now, original_time = get_cluster_time(), await self._find_original_time(state, upload)
         acknowledged_at = now if original_time is None else original_time
         receipt = Receipt(
             contribution_id=upload.contribution_id,

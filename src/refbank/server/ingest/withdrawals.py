@@ -3,13 +3,13 @@
 from __future__ import annotations
 
 import contextlib
-import time
 from collections.abc import Iterable
 
 import msgspec
 from msgspec.structs import replace
 
 from refbank.banks.origins import read_origins
+from refbank.cluster_clock import get_cluster_time
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.ledger import ContributionRecord, Removal
 from refbank.protocol.limits import validate_name
@@ -43,7 +43,7 @@ def _create_batch_removal(station_id: str, approval: Approval, author: str, reas
         approval=approval,
         author=author,
         reason=reason,
-        created_at=time.time(),
+        created_at=get_cluster_time(),
     )
 
 
@@ -136,7 +136,7 @@ class Withdrawals(RemovalSet):
         self, request: WithdrawalRequest, credential: Credential
     ) -> WithdrawalResult:
         """Record all withdrawals in one transaction, so that one version applies them."""
-        name, approval, created_at = self._name, request.approval, time.time()
+        name, approval, created_at = self._name, request.approval, get_cluster_time()
         ids = [validate_name(x.contribution_id, "contribution_id") for x in request.contributions]
         if len(set(ids)) < len(ids):
             raise InvalidInputError("contributions names a contribution_id twice")

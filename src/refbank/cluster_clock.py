@@ -1,0 +1,48 @@
+"""The time with which a node dates ledger entries: the median of the storage nodes' clocks.
+
+Reviewers select entries by that time, so one wrong clock must not move them. It orders nothing.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Container, Iterable
+
+_MAX_ROUND_TRIP_SECONDS = 2.0  # A sample's error is at most half of it.
+_TOLERANCE_SECONDS = 2.0  # within which this machine's clock counts as right
+
+
+def compute_correction(peer_offsets: Iterable[float]) -> float:
+    """Return what to add to the own clock, given by how much each peer's is ahead of it.
+
+    If there are two medians, the nearer one counts.
+    """
+    offsets = sorted([0.0, *peer_offsets])
+    median = min(offsets[(len(offsets) - 1) // 2], offsets[len(offsets) // 2], key=abs)
+    return median if abs(median) > _TOLERANCE_SECONDS else 0.0
+
+
+class ClusterClock:
+    """Thread-safe. A sample follows the monotonic clock, so it outlasts a step of the own clock."""
+
+    def __init__(self) -> None:
+        self._origins: dict[str, float] = {}  # by node ID: its time at the monotonic time 0
+
+    def record_sample(self, node_id: str, peer_time: float, sent_at: float) -> None:
+        """`peer_time` is from the reply to a request of the monotonic time `sent_at`."""
+        if (now := time.monotonic()) - sent_at <= _MAX_ROUND_TRIP_SECONDS:
+            self._origins = self._origins | {node_id: peer_time - (sent_at + now) / 2}
+
+    def keep_nodes(self, node_ids: Container[str]) -> None:
+        self._origins = {key: value for key, value in self._origins.items() if key in node_ids}
+
+    def list_offsets(self) -> list[float]:
+        own_origin = time.time() - time.monotonic()
+        return [origin - own_origin for origin in self._origins.values()]
+
+
+CLUSTER_CLOCK = ClusterClock()  # Outside of a node it has no samples.
+
+
+def get_cluster_time() -> float:
+    return time.time() + compute_correction(CLUSTER_CLOCK.list_offsets())

@@ -6,6 +6,7 @@ import secrets
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -15,6 +16,7 @@ from refbank.protocol import transport
 from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.reviews import MAX_BATCH_ID_COUNT
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_CONTRIBUTION_COUNT, RowSelection
+from refbank.server.ingest import reviews
 from refbank.server.ledger.ingest_decision import MAX_HELD_COUNT_PER_STATION
 from refbank.testing import LocalCluster
 from refbank.testing.directories import find_part_type_directory
@@ -163,6 +165,24 @@ def test_a_review_names_the_batches_and_the_recent_accepted_uploads(bank):
     for batch_ids in ([-1], [1.5], ["a\n"]):
         with pytest.raises(errors.InvalidInputError, match="batch_ids"):
             bank.send_rows(create_healthy_rows(), 6, batch_ids=batch_ids)
+
+
+def test_an_upload_that_was_approved_after_the_hold_is_not_recent(bank):
+    earlier = bank.send_rows(create_healthy_rows(), 0)
+    bank.client.wait_until_published(earlier)
+    _, held_id = bank.hold_upload()
+    with pytest.raises(errors.HeldForReviewError) as caught:
+        bank.send_rows(create_healthy_rows(), 2)
+    bank.client.approve_contribution(bank.name, caught.value.contribution_id)
+    rejected = bank.client.reject_contribution(bank.name, held_id)
+    assert rejected.recent_contribution_ids == (earlier.contribution_id,)
+
+
+@pytest.mark.parametrize(("version", "acknowledged_at", "is_recent"), [(3, 9, True), (5, 1, False)])
+def test_the_ledger_orders_a_hold_after_a_step_of_the_clock(version, acknowledged_at, is_recent):
+    review = SimpleNamespace(head_version=3, held_at=5)
+    receipt = SimpleNamespace(acknowledged_at=acknowledged_at)
+    assert reviews._precedes_hold(review, receipt, version) == is_recent
 
 
 def test_station_cannot_exempt_its_upload(bank):

@@ -246,7 +246,7 @@ def reject_contributions(
         bool | None,
         typer.Option(
             "--retract-recent/--keep-recent",
-            help="Also retract the stations' uploads that were accepted since 24 hours before.",
+            help="Also retract the stations' accepted uploads of the 24 hours before the hold.",
             show_default="ask at a terminal without --yes, otherwise keep",
         ),
     ] = None,

@@ -61,6 +61,7 @@ class HeldContribution(msgspec.Struct, frozen=True, kw_only=True):
     # The first and last `approved_at` of its batches, if the upload named all of them.
     approval_time_range: tuple[float, float] | None = None
     approval_checksums: tuple[int, ...] = ()  # of the approvals of `batch_ids`, likewise
+    head_version: int | None = None  # at the hold; None if release 0.6.0 has stored it
 
 
 class ReviewedUpload(msgspec.Struct, frozen=True, kw_only=True):

@@ -4,9 +4,8 @@ from __future__ import annotations
 
 import dataclasses
 import logging
-import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
@@ -29,11 +28,23 @@ from refbank.storage.blobs import MissingBlobError
 logger = logging.getLogger(__name__)
 
 
-def _add_recent_ids(review: HeldContribution, receipts: Sequence[Receipt]) -> HeldContribution:
-    """`receipts` are the station's. Those after a rejection may come from a repaired station."""
-    start = review.held_at - RECENT_UPLOAD_SECONDS
-    end = review.rejection.rejected_at if review.rejection else math.inf
-    recent_ids = tuple(r.contribution_id for r in receipts if start <= r.acknowledged_at < end)
+def _precedes_hold(review: HeldContribution, receipt: Receipt, version: int | None) -> bool:
+    """The ledger decides, except within the version that was due at the hold."""
+    if review.head_version is None or version is None or version == review.head_version + 1:
+        return receipt.acknowledged_at < review.held_at
+    return version <= review.head_version
+
+
+def _add_recent_ids(
+    review: HeldContribution, versions: Mapping[Receipt, int | None]
+) -> HeldContribution:
+    """`versions` has the station's receipts. A reviewer has approved those after the hold."""
+    recent_ids = tuple(
+        receipt.contribution_id
+        for receipt, version in versions.items()
+        if receipt.acknowledged_at >= review.held_at - RECENT_UPLOAD_SECONDS
+        and _precedes_hold(review, receipt, version)
+    )
     return msgspec.structs.replace(review, recent_contribution_ids=recent_ids)
 
 
@@ -77,12 +88,13 @@ class Reviews:
         retracted_ids = tail.retracted_ids
         retracted_ids |= {record.receipt.contribution_id for record in records if record.retraction}
         # The history may be ahead of `snapshot`, and then lists entries of `tail` too.
-        receipts = [record.receipt for record in records] + [c.receipt for c in tail.contributions]
-        receipts_by_station = defaultdict(list)
-        for receipt in dict.fromkeys(receipts):
+        versions = {record.receipt: record.version for record in records}
+        versions |= {c.receipt: None for c in tail.contributions if c.receipt not in versions}
+        by_station = defaultdict[str, dict[Receipt, int | None]](dict)
+        for receipt, version in versions.items():
             if receipt.contribution_id not in retracted_ids:
-                receipts_by_station[receipt.station_id].append(receipt)
-        return [_add_recent_ids(item, receipts_by_station[item.station_id]) for item in reviews]
+                by_station[receipt.station_id][receipt] = version
+        return [_add_recent_ids(item, by_station[item.station_id]) for item in reviews]
 
     async def list_pending_contributions(self) -> list[ContributionRecord]:
         snapshot = await self._ingest.read_ledger(list_ledger_keys(self._name))

@@ -4,16 +4,17 @@ from __future__ import annotations
 
 import asyncio
 import logging
-import time
 from collections.abc import Awaitable, Callable, Sequence
 
 import msgspec
 
 from refbank.banks.disk_space import measure_spare_bytes
+from refbank.cluster_clock import get_cluster_time
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.reviews import HeldContribution
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
@@ -61,6 +62,7 @@ class HeldUploadWriter:
         time_range = origins.find_time_range() if origins else None
         approvals = [item.approval for item in origins.approvals] if origins and time_range else []
         checksums = {approval.batch_id: approval.compute_checksum() for approval in approvals}
+        head = decode_head(snapshot.records, self._name)
         review = HeldContribution(
             contribution_id=upload.contribution_id,
             part_type=self._name,
@@ -69,11 +71,12 @@ class HeldUploadWriter:
             digest=upload.digest,
             row_count=upload.row_count,
             residual_radius=upload.residual_radius,
-            held_at=time.time(),
+            held_at=get_cluster_time(),
             reason=reason,
             batch_ids=upload.batch_ids,
             approval_time_range=time_range,
             approval_checksums=tuple(checksums.get(i, 0) for i in upload.batch_ids if checksums),
+            head_version=head.version if head else 0,
         )
         # This key orders a station's holds, so concurrent uploads cannot exceed its quota.
         quota_key = keys.format_quota_key(self._name, upload.station_id)

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
+from refbank.cluster_clock import ClusterClock
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
@@ -128,7 +129,8 @@ class SimulatedNetwork:
 @pytest.fixture
 def network(tmp_path, monkeypatch):
     network = SimulatedNetwork(tmp_path)
-    clock = SimpleNamespace(monotonic=lambda: network.now)
+    clock = SimpleNamespace(monotonic=lambda: network.now, time=lambda: network.now)
+    monkeypatch.setattr("refbank.server.cluster.peers.CLUSTER_CLOCK", ClusterClock())
     monkeypatch.setattr("refbank.server.cluster.peers.time", clock)
     network.run_rounds(10)
     return network

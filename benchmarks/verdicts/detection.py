@@ -17,9 +17,10 @@ from pathlib import Path
 import numpy as np
 
 from refbank import Station
+from refbank.protocol.outlier_rule import find_high_scores
 from refbank.station.calibration.part_model import fit_part_model, summarize_part
 from refbank.station.calibration.shift_window import ShiftWindow
-from refbank.station.calibration.threshold_rule import compute_threshold_rank, find_high_scores
+from refbank.station.calibration.threshold_rule import compute_threshold_rank
 from refbank.testing import LocalCluster
 
 APPROVED_TILE_COUNT, HELD_OUT_TILE_COUNT, CAPACITY = 60, 50, 30_000

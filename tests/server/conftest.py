@@ -23,6 +23,7 @@ from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.peers import NodeState
+from refbank.server.ingest.gate_revisions import SAVED_CATALOG_PATH
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ingest.retractions import Retractions
 from refbank.server.ledger.receipt_signatures import ReceiptSigner
@@ -118,6 +119,8 @@ class GroupNode:
             return msgspec.json.encode(fields | {"admitted": peer.is_admitted})
         if not peer.is_up:
             raise UnavailableError(f"node {member.node_id} accepts no blobs")
+        if path == SAVED_CATALOG_PATH:
+            return b""
         if path == STORE_BATCHES_PATH:
             node = SimpleNamespace(archives=AsyncMock(), disk=Mock())
             node.archives.open_archive.return_value = peer.archive

@@ -1,6 +1,5 @@
 """The gate on real versions and records. A brute-force scan stands in for the scoring nodes."""
 
-import asyncio
 import functools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -13,7 +12,7 @@ from refbank.banks.export import read_row_ids, read_vectors
 from refbank.banks.merging import build_draft
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol import evaluation
-from refbank.protocol.channels import ChannelState, GateBlock
+from refbank.protocol.channels import GateBlock
 from refbank.protocol.evaluation import (
     DefectThreshold,
     EvaluationPartQuery,
@@ -22,7 +21,9 @@ from refbank.protocol.evaluation import (
 )
 from refbank.protocol.ledger import ContributionQuery
 from refbank.protocol.messages import Credential
+from refbank.protocol.records import StoredPart, create_record
 from refbank.protocol.scores import ScoreResult
+from refbank.server.channels.store import read_snapshot, write_state
 from refbank.server.cluster import keys
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.quality.evaluation_set import EvaluationSets
@@ -47,9 +48,8 @@ class Plant:
     def __init__(self, node):
         self.node, self.archive, self._sequence = node, node.archive, 0
         self.scored_patch_count, self.knows_removals = 0, True
-        self.rerun_gate = AsyncMock()
-        records = PartTypeRecords(None, self.rerun_gate)
-        self.registrations = Registrations(records, node.coordinator, None)
+        records = PartTypeRecords(None)
+        self.registrations = Registrations(records)
         scoring = SimpleNamespace(score_bank=self._score_bank)
         self.sets = EvaluationSets(records, scoring)
         self.gate = PromotionGate(self.registrations, scoring)
@@ -98,6 +98,9 @@ class Plant:
     async def list_blocking_ids(self, stable, candidate):
         blocks = await self.gate.find_blocking_defects(self.archive, stable, candidate)
         return [item.defect_id for item in blocks]
+
+    async def read_state(self):
+        return (await read_snapshot(self.archive.coordinator, "p")).state
 
     async def store_credentials(self, *credentials):
         puts = {keys.CREDENTIALS + c.credential_id: msgspec.json.encode(c) for c in credentials}
@@ -163,41 +166,39 @@ async def test_a_renewed_cap_applies_to_a_known_pair_of_versions(plant):
 
 
 async def test_only_a_renewal_that_can_change_a_promotion_fails_it(plant):
-    async def count_reruns(threshold, cap):
-        message, count = (
-            DefectThreshold(threshold=threshold, threshold_cap=cap),
-            plant.rerun_gate.call_count,
-        )
+    async def count_revisions(threshold, cap):
+        message = DefectThreshold(threshold=threshold, threshold_cap=cap)
+        revision = (await plant.read_state()).gate_revision
         await plant.registrations.renew_threshold(plant.archive, "line-1", message, STATION)
-        return plant.rerun_gate.call_count - count
+        return (await plant.read_state()).gate_revision - revision
 
     await plant.register_defect("crack", create_points(40))
-    plant.node.catalog.channels = {"p": ChannelState()}
-    assert [await count_reruns(*pair) for pair in ((9, 10), (9.5, 10), (10, 11))] == [0, 0, 1]
+    assert [await count_revisions(*pair) for pair in ((9, 10), (9.5, 10), (10, 11))] == [0, 0, 1]
+    snapshot = await read_snapshot(plant.archive.coordinator, "p")
     block = GateBlock(since=0, defect_count=1, defects=())
-    plant.node.catalog.channels = {"p": ChannelState(block=block)}
-    assert await count_reruns(9, 10) == 1
+    await write_state(plant.archive, snapshot, msgspec.structs.replace(snapshot.state, block=block))
+    assert await count_revisions(9, 10) == 1
 
 
-async def test_concurrent_changes_share_a_rerun_that_starts_after_them():
-    started_counts, change_count = [], 0
-
-    async def rerun_gate(_):
-        started_counts.append(change_count)
-        for _ in range(5):
-            await asyncio.sleep(0)
-
-    async def make_change(delay_count):
-        nonlocal change_count
-        for _ in range(delay_count):
-            await asyncio.sleep(0)
-        own_count = change_count = change_count + 1
-        await records.rerun_gate("p")
-        assert started_counts[-1] >= own_count
-
-    records = PartTypeRecords(None, rerun_gate)
-    await asyncio.gather(*map(make_change, range(20)))
-    assert len(started_counts) < 10
+@pytest.mark.parametrize("kind", ["evaluation_part", "registration", "restored_record"])
+async def test_the_transaction_that_adds_a_defect_separates_stable_from_the_head(plant, kind):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
+    await plant.add_part("good", "good", create_points(1))
+    message = DefectThreshold(threshold=THRESHOLD, threshold_cap=CAP)
+    await plant.registrations.renew_threshold(plant.archive, "line-1", message, STATION)
+    assert (await plant.read_state()).stable is None
+    plant.archive.replicate_entries = AsyncMock(side_effect=UnavailableError("a crash"))
+    with pytest.raises(UnavailableError, match="a crash"):
+        if kind == "evaluation_part":
+            await plant.add_part("crack", "defective", crack)
+        elif kind == "registration":
+            await plant.registrations.register_defect(plant.archive, "line-1", "crack", crack, "s")
+        else:
+            part = StoredPart(part_id="crack", label="defective", patch_count=1, digest="")
+            record = msgspec.structs.replace(create_record("ada"), key="part/crack", value=part)
+            await RecordSet(plant.archive).add_records([record])
+    state = await plant.read_state()
+    assert (state.stable.version, state.gate_revision) == (stable.version, 1)
 
 
 async def test_healthy_versions_need_no_search_of_the_bank_after_the_first(plant, create_rows):
@@ -270,7 +271,7 @@ async def test_the_version_without_the_retracted_cover_passes(plant):
     assert await plant.list_blocking_ids(stable, repaired) == []
 
 
-@pytest.mark.parametrize("ending", ["dismissal", "removal", "revocation"])
+@pytest.mark.parametrize("ending", ["dismissal", "removal"])
 async def test_a_registration_ends(plant, ending):
     stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
     await plant.register_defect("crack", crack)
@@ -279,25 +280,17 @@ async def test_a_registration_ends(plant, ending):
     if ending == "dismissal":
         await plant.registrations.dismiss_defect(*arguments, "ada", "a good part")
         await plant.register_defect("crack", crack)  # The station's repetition does not undo it.
-    elif ending == "removal":
-        await plant.registrations.unregister_defect(*arguments, "line-1")
     else:
-        await plant.store_credentials(msgspec.structs.replace(STATION, revoked=True))
+        await plant.registrations.unregister_defect(*arguments, "line-1")
     assert await plant.list_blocking_ids(stable, candidate) == []
     assert not await plant.gate.has_registrations(plant.archive)
 
 
-async def test_a_station_that_replaces_its_credential_keeps_its_registrations(plant):
-    await plant.register_defect("crack", create_points(40))
-    revoked = msgspec.structs.replace(STATION, revoked=True)
-    second = msgspec.structs.replace(STATION, credential_id="second")
-    await plant.store_credentials(revoked, second)
-    assert await plant.gate.has_registrations(plant.archive)
-    await plant.store_credentials(msgspec.structs.replace(second, revoked=True))
-    assert not await plant.gate.has_registrations(plant.archive)
-    third = msgspec.structs.replace(STATION, credential_id="third")
-    await plant.register_defect("crack", create_points(40), third)
-    assert await plant.gate.has_registrations(plant.archive)
+async def test_revoking_a_stations_credentials_ends_no_protection(plant):
+    stable, crack = await plant.publish_rows(create_points(0)), create_points(40)
+    await plant.register_defect("crack", crack)
+    await plant.store_credentials(msgspec.structs.replace(STATION, revoked=True))
+    assert await plant.list_blocking_ids(stable, await plant.publish_rows(crack)) == ["crack"]
 
 
 async def test_registrations_and_the_set_are_refused_beyond_their_limits(plant, monkeypatch):
@@ -381,7 +374,6 @@ async def test_the_gate_blocks_the_parts_that_an_evaluation_would_newly_miss(pla
     defective = [draw_rows(2, random.uniform(1, 1.8)) for _ in range(12)]
     for index, patches in enumerate(defective):
         await plant.add_part(f"defective-{index}", "defective", patches)
-    assert not await plant.gate.has_registrations(plant.archive)  # It has no threshold yet.
     for index in range(6):
         await plant.add_part(f"good-{index}", "good", draw_rows(2))
     candidate = await plant.publish_rows(np.concatenate([draw_rows(300), *defective[:seed]]))

@@ -129,6 +129,7 @@ def test_a_sync_renews_the_cap_and_sends_the_stations_decisions(line):
         ("dismissal", None, "a good part"),
         ("calibration", "Ana", None),
         ("defect_removal", "Bo", "a good part too"),
+        ("defect_removal", None, None),  # the node's entry for the end of the registration
     ]
 
 
@@ -205,7 +206,7 @@ def test_a_refused_registration_is_reported_and_stops_no_contribution(line, monk
     assert list_defect_ids(line) == ["crack"]
 
 
-def test_a_revoked_station_blocks_no_version(line, cluster):
+def test_a_revoked_stations_defect_blocks_until_it_is_dismissed(line, cluster):
     issued = line.client.create_credential("station", "retired-pc")
     client = cluster.create_client(issued.token)
     with open_station(line, station_id="retired-pc", client=client) as station:
@@ -214,6 +215,9 @@ def test_a_revoked_station_blocks_no_version(line, cluster):
     version = line.publish_vectors(defect)
     assert wait_for_gate(line, version).block
     line.client.revoke_credential(issued.credential.credential_id)
+    with pytest.raises(errors.ConflictError, match="crack"):
+        line.client.promote_version(line.part_type, version, reason="r", override_gate=False)
+    line.client.dismiss_defect(line.part_type, "retired-pc", "crack", reason="a good part")
     wait_until(lambda: line.client.get_channel(line.part_type, "stable").version == version)
 
 

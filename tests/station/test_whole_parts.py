@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.protocol.outlier_rule import find_high_scores
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.calibration.held_out_parts import HeldOutParts
 from refbank.station.calibration.part_model import fit_part_model, summarize_part
 from refbank.station.calibration.part_shapes import find_part_patch_count
-from refbank.station.calibration.threshold_rule import find_high_scores
 from refbank.station.state_files import read_state_file, write_state_file
 
 PATCH_COUNT = 400

@@ -23,7 +23,7 @@ application = typer.Typer()
 def _describe_state(defect: RegisteredDefect) -> str:
     if defect.dismissed_by is not None:
         return f"dismissed by {defect.dismissed_by}: {defect.dismissal_reason}"
-    return "its station is revoked" if defect.is_revoked else "active"
+    return "active"
 
 
 def _print_defects(defects: Sequence[RegisteredDefect]) -> None:

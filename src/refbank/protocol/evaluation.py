@@ -166,7 +166,7 @@ class DismissalRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
 
 class RegisteredDefect(msgspec.Struct, frozen=True, kw_only=True):
-    """A station's known defect. Unless it is dismissed or revoked, the gate protects it."""
+    """A station's known defect. Unless it is dismissed, the gate protects it."""
 
     station_id: str
     defect_id: str
@@ -176,10 +176,9 @@ class RegisteredDefect(msgspec.Struct, frozen=True, kw_only=True):
     threshold_cap: float
     credential_id: str  # that has last renewed the threshold
     updated_at: float  # the time of its registration, or of its dismissal
-    is_revoked: bool = False  # its station is
     dismissed_by: str | None = None
     dismissal_reason: str | None = None
 
     @property
     def is_active(self) -> bool:
-        return not self.is_revoked and self.dismissed_by is None
+        return self.dismissed_by is None

@@ -85,6 +85,16 @@ class StoredThreshold(msgspec.Struct, frozen=True, kw_only=True, tag="threshold"
     credential_id: str  # that has reported it
 
 
+class StoredProtection(msgspec.Struct, frozen=True, kw_only=True, tag="protection"):
+    """Defects that have failed on `stable`, or that a person has accepted in a promotion.
+
+    Each record has its own key. Of those that name a defect, the highest `sequence` applies.
+    """
+
+    fingerprints: tuple[str, ...]  # see server/quality/protections.py
+    is_overridden: bool
+
+
 class StoredExtractor(msgspec.Struct, frozen=True, kw_only=True, tag="extractor"):
     byte_count: int  # of the ONNX model in the record's blob
 
@@ -103,9 +113,29 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     sequence: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] = 0  # orders the records of one key
     # None deletes the key.
     value: (
-        StoredPart | StoredDefect | StoredThreshold | StoredExtractor | StoredCalibration | None
+        StoredPart
+        | StoredDefect
+        | StoredThreshold
+        | StoredProtection
+        | StoredExtractor
+        | StoredCalibration
+        | None
     ) = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
+
+
+def is_gate_key(key: str | None) -> bool:
+    """Return whether the promotion gate reads the records with `key`."""
+    return key is not None and key.startswith(("part/", "defect/", "threshold/", "protection/"))
+
+
+def has_defects(records: Iterable[LedgerRecord]) -> bool:
+    """Return whether one of `records` is a defective evaluation part or an undismissed defect."""
+    return any(
+        (isinstance(value := record.value, StoredPart) and value.label == "defective")
+        or (isinstance(value, StoredDefect) and not value.is_dismissed)
+        for record in records
+    )
 
 
 def _list_counted_ids(record: LedgerRecord | None) -> tuple[str | None, ...]:

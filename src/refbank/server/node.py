@@ -232,13 +232,11 @@ class Node:
         self._orphan_marker = OrphanMarker(
             self.coordinator, self.orphans.list_problems, self.orphans.find_own_orphans
         )
-        self.records = PartTypeRecords(self.feature_level, self._rerun_gate)
+        self.records = PartTypeRecords(self.feature_level)
         self.cluster_records = ClusterRecords(self.coordinator, config.data_directory)
         self.audit_log = AuditLog(self.records, self.cluster_records)
         self.evaluation_sets = EvaluationSets(self.records, self.scoring)
-        self.registrations = Registrations(
-            self.records, self.coordinator, self.keyring.first_administrator
-        )
+        self.registrations = Registrations(self.records)
         self.promotion_gate = PromotionGate(self.registrations, self.scoring)
         self.removals = OrphanedRemovals(self.coordinator, self.archives, self.records.add_records)
         self.rollbacks = Rollbacks(self.coordinator, self.archives)
@@ -303,10 +301,6 @@ class Node:
     def check_revocation(self, credential: Credential) -> None:
         if credential.credential_id in self.catalog.revoked_ids:
             raise AuthenticationError(describe_revocation(credential.credential_id))
-
-    async def _rerun_gate(self, name: str) -> None:
-        """The records are assembled before the channels, whose gate reads them."""
-        await self.channels.rerun_gate(name)
 
     def create_ingest(self, archive: Archive) -> Ingest:
         return Ingest(archive, self.backlog, self._screens, self.receipt_signer)

@@ -81,7 +81,7 @@ class CalibrationApi:
             return Update(replace(create_record(request[CREDENTIAL_KEY].subject), value=value))
 
         key, action = _KEY_PREFIX + station_id, "share a calibration"
-        await self._records.update_value(archive, key, decide, action, content, lambda: False)
+        await self._records.update_value(archive, key, decide, action, content)
         return create_json_response(station_id)
 
     async def share_calibration(self, request: web.Request) -> web.Response:

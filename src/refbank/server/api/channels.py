@@ -24,9 +24,10 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import EVERYONE, NODES, PART_TYPE, READERS, REVIEWERS, Endpoint
 from refbank.server.archive.archive import Archive
 from refbank.server.channels.reverts import Reverts
-from refbank.server.channels.store import SAVED_CATALOG_PATH, read_snapshot
+from refbank.server.channels.store import read_snapshot
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.fencing import FencedCoordinator
+from refbank.server.ingest.gate_revisions import SAVED_CATALOG_PATH
 from refbank.server.node import Node
 
 

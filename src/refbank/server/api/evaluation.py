@@ -127,12 +127,7 @@ class EvaluationApi:
         if station_id is not None or request[CREDENTIAL_KEY].role == "station":
             authorize_station(request, validate_name(station_id, "station_id"))
         archive = await self._open_archive(request)
-        defects = await self._list_defects(archive, station_id)
-        channel = self._node.catalog.channels.get(archive.name)
-        if any(item.is_active for item in defects) and not (channel and channel.stable):
-            # A node has crashed after a registration, which its station then does not repeat.
-            await self._node.records.rerun_gate(archive.name)
-        return create_json_response(defects)
+        return create_json_response(await self._list_defects(archive, station_id))
 
     async def _admit_station_change(self, request: web.Request) -> tuple[Archive, str]:
         station_id = validate_name(request.match_info["station_id"], "station_id")

@@ -239,7 +239,7 @@ class RestoreApi:
         if archive.store.history.get_manifest_digest(manifest.version) != manifest.digest:
             raise ConflictError(f"part_type={name!r} already has other contributions")
         if name in self._node.catalog.channels:
-            await self._node.channels.rerun_gate(name)
+            await self._node.channels.release_stable(archive)
         return create_json_response(manifest.version)
 
     async def resume_promotions(self, request: web.Request) -> web.Response:

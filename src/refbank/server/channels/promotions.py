@@ -33,7 +33,6 @@ from refbank.server.archive.archives import Archives
 from refbank.server.channels.candidates import Candidates, has_lost_shards, is_recent
 from refbank.server.channels.store import (
     ChannelSnapshot,
-    confirm_state,
     read_snapshot,
     write_state,
 )
@@ -46,6 +45,7 @@ from refbank.server.cluster.catalog import (
     decode_head,
 )
 from refbank.server.concurrency import start_background_task
+from refbank.server.ingest.gate_revisions import confirm_state
 from refbank.server.scoring.placement import Placement
 
 REQUEST_WAIT_SECONDS = 20.0  # After it, the caller repeats its request.
@@ -119,26 +119,13 @@ class Promotions:
         block = state.block if state.policy == "auto" else None
         return msgspec.structs.replace(state, stable=snapshot.stable, block=block)
 
-    async def rerun_gate(self, name: str) -> None:
-        """Call it after a change to the registered defects is committed, and before the reply.
-
-        Once it returns, no promotion that was judged without that change can succeed.
-        """
-        archive = await self._archives.open_archive(name)
-        snapshot = await read_snapshot(archive.coordinator, name)
-        while True:
-            revision = snapshot.state.gate_revision + 1
-            state = msgspec.structs.replace(snapshot.state, gate_revision=revision)
-            state = await self._apply_policy(archive, snapshot, state)
-            if state.stable is None and snapshot.state.stable is None:
-                return None
+    async def release_stable(self, archive: Archive) -> None:
+        """Let `stable` follow the head again if no policy, suspension or defect keeps it back."""
+        while (snapshot := await read_snapshot(archive.coordinator, archive.name)).state.stable:
+            state = await self._apply_policy(archive, snapshot, snapshot.state)
             recipients = self._list_recipients(archive)
-            if await write_state(archive, snapshot, state, recipients=recipients):
-                return await confirm_state(archive)
-            # Another node's write came after this change too, so it has had the same effect.
-            snapshot = await read_snapshot(archive.coordinator, name)
-            if state.stable and snapshot.state.stable and snapshot.state.gate_revision >= revision:
-                return await confirm_state(archive)
+            if state.stable or await write_state(archive, snapshot, state, recipients=recipients):
+                return
 
     async def _find_blocking_defects(
         self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest

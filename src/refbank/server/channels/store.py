@@ -12,22 +12,16 @@ from dataclasses import dataclass
 
 import msgspec
 
-from refbank.protocol.backups import DATA_KIND, Decision
 from refbank.protocol.channels import NO_VERSION, Channel, ChannelName, ChannelState, VersionPointer
 from refbank.protocol.messages import Member
 from refbank.protocol.records import LedgerRecord
-from refbank.quorum import is_majority
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.broadcast import call_until_enough
 from refbank.server.cluster.catalog import decode_channel_state, decode_head
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger.records import encode_record_puts
 from refbank.storage.metadata import TransactionResult
-
-SAVED_CATALOG_PATH = "/internal/saved-catalog"
 
 
 @dataclass(frozen=True)
@@ -81,17 +75,6 @@ async def read_snapshot(coordinator: Coordinator, name: str) -> ChannelSnapshot:
     return ChannelSnapshot(name, head.pointer if head else NO_VERSION, state, result)
 
 
-def _create_gate_decision(name: str) -> Decision:
-    return Decision(
-        kind=DATA_KIND,
-        subject=name,
-        decision_id="gate-revision",
-        description="a change of the protected defects",
-        author="",
-        created_at=time.time(),
-    )
-
-
 async def write_state(
     archive: Archive,
     snapshot: ChannelSnapshot,
@@ -112,8 +95,6 @@ async def write_state(
         puts[keys.PENDING + name] = b"1"
     if record is not None:
         puts |= encode_record_puts(name, record)
-    elif state.gate_revision != snapshot.state.gate_revision:  # A follower must copy the revision.
-        puts |= encode_pending_decision(_create_gate_decision(name))
     result = await archive.coordinator.write_catalog(
         {key: snapshot.result.get_revision(key) for key in checked_keys},
         puts,
@@ -122,15 +103,3 @@ async def write_state(
     if result.succeeded and record is not None:
         await archive.replicate_entries([record])
     return result.succeeded
-
-
-async def confirm_state(archive: Archive) -> None:
-    """Return once a majority of the group has the state on disk, where a recovery finds it."""
-    peers, group = archive.coordinator.peers, archive.list_group()
-    await call_until_enough(
-        peers,
-        "saving the catalog",
-        group,
-        lambda member: peers.call_peer(member, "POST", SAVED_CATALOG_PATH),
-        lambda members: is_majority(len(members), len(group)),
-    )

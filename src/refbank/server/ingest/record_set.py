@@ -3,9 +3,10 @@
 from __future__ import annotations
 
 import asyncio
+import dataclasses
 import functools
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from weakref import WeakKeyDictionary
 
@@ -19,7 +20,10 @@ from refbank.protocol.records import (
     LatestRecords,
     LedgerRecord,
     RecordList,
+    apply_records,
     compute_next_sequence,
+    has_defects,
+    is_gate_key,
     list_live_blobs,
     unite_records,
 )
@@ -29,6 +33,7 @@ from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version, decode_head
 from refbank.server.concurrency import SharedCall
+from refbank.server.ingest.gate_revisions import confirm_state, encode_gate_revision
 from refbank.server.ingest.ledger import Ledger
 from refbank.server.ledger.records import encode_record_puts
 from refbank.server.ledger.snapshot import LedgerSnapshot
@@ -47,6 +52,7 @@ class Update:
     record: LedgerRecord
     # Whether it also conflicts with concurrent records of other keys, as it must near a limit.
     is_exclusive: bool = False
+    is_routine: bool = False  # Even if the gate reads the key, a running promotion may commit.
 
 
 @dataclass(frozen=True)
@@ -136,7 +142,7 @@ class RecordSet(Ledger):
                 latest.get(key), update.record.created_at, first_version
             ),
         )
-        return Update(record, update.is_exclusive)
+        return dataclasses.replace(update, record=record)
 
     def _decide_changes(
         self, snapshot: LedgerSnapshot, changes: Sequence[Change]
@@ -162,15 +168,28 @@ class RecordSet(Ledger):
             return await self._store_blob(snapshot, change.patches)
         return None, []
 
+    def _encode_gate_revision(
+        self, snapshot: LedgerSnapshot, records: Sequence[LedgerRecord]
+    ) -> dict[str, bytes]:
+        latest = dict(self._compute_latest(snapshot))
+        apply_records(latest, records)
+        is_protected = has_defects(latest.values())
+        return encode_gate_revision(self._name, snapshot.records, has_defects=is_protected)
+
+    async def _confirm_gate_revision(self, record_keys: Iterable[str | None]) -> None:
+        channel = self._coordinator.catalog.channels.get(self._name)
+        if channel and channel.stable and any(map(is_gate_key, record_keys)):
+            await confirm_state(self._archive)
+
     async def update_values(self, changes: Sequence[Change]) -> list[Outcome]:
         """Return each change's error, or the latest record of its key once that is confirmed.
 
         Up to MAX_CHANGE_COUNT changes, whose keys differ, share each read, write and replication.
         """
-        name = self._name
+        name, channel_key = self._name, keys.CHANNELS + self._name
         marker_keys = [keys.format_record_marker_key(name, change.key) for change in changes]
         while True:
-            snapshot = await self._read_snapshot(keys.FIRST_VERSION, *marker_keys)
+            snapshot = await self._read_snapshot(keys.FIRST_VERSION, channel_key, *marker_keys)
             decisions = await asyncio.to_thread(self._decide_changes, snapshot, changes)
             store_patches = functools.partial(self._store_patches, snapshot)
             stored = await gather_or_cancel(map(store_patches, changes, decisions))
@@ -186,6 +205,10 @@ class RecordSet(Ledger):
                 elif isinstance(decision, LedgerRecord) and decision in snapshot.tail.records:
                     entries.append(decision)  # Its writer may have crashed.
                 outcomes.append(decision)
+            updates = [item for item in decisions if isinstance(item, Update)]
+            if any(is_gate_key(item.record.key) and not item.is_routine for item in updates):
+                puts |= self._encode_gate_revision(snapshot, [item.record for item in updates])
+                checked_keys.append(channel_key)
             if not puts or await self.append_to_tail(
                 snapshot,
                 {},
@@ -195,12 +218,13 @@ class RecordSet(Ledger):
             ):
                 if entries:
                     await self._archive.replicate_entries(entries)
+                    await self._confirm_gate_revision(entry.key for entry in entries)
                 return outcomes
 
     async def _add_batch(self, records: Sequence[LedgerRecord]) -> None:
-        archive, name = self._archive, self._name
+        archive, name, channel_key = self._archive, self._name, keys.CHANNELS + self._name
         while True:
-            snapshot, version = await self._read_snapshot(), archive.version
+            snapshot, version = await self._read_snapshot(channel_key), archive.version
             unlisted = [
                 r for r in records if not self._history.records.is_listed(r.record_id, version)
             ]
@@ -215,10 +239,18 @@ class RecordSet(Ledger):
                 puts[keys.PENDING + name] = b"1"
             # It ignores the tail's lock, since a restore adds the records before the head.
             conditions = snapshot.get_revisions([self._head_key, *reset_keys])
-            if (await self._coordinator.transact(conditions=conditions, puts=puts)).succeeded:
+            if any(is_gate_key(record.key) for record in missing):
+                puts |= self._encode_gate_revision(snapshot, missing)
+                conditions |= snapshot.get_revisions([channel_key])
+            if any(key.startswith(keys.CATALOG) for key in puts):
+                result = await self._coordinator.write_catalog(conditions, puts)
+            else:
+                result = await self._coordinator.transact(conditions=conditions, puts=puts)
+            if result.succeeded:
                 break
         if unlisted:
             await archive.replicate_entries([stored.get(r.record_id, r) for r in unlisted])
+            await self._confirm_gate_revision(record.key for record in unlisted)
 
     async def add_records(self, records: Sequence[LedgerRecord]) -> None:
         """Unite the set with `records`, and return once that is durable. A known ID stands."""

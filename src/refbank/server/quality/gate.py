@@ -19,7 +19,7 @@ from refbank.errors import UnavailableError
 from refbank.protocol.channels import BlockingDefect
 from refbank.protocol.evaluation import DEFAULT_FALSE_REJECT_RATE, RegisteredDefect
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.records import LedgerRecord, StoredPart
+from refbank.protocol.records import LedgerRecord, StoredPart, has_defects
 from refbank.server.archive.archive import Archive
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.quality.added_rows import read_added_ids, search_rows
@@ -341,7 +341,7 @@ class PromotionGate:
 
     async def has_registrations(self, archive: Archive) -> bool:
         latest = await RecordSet(archive).read_latest()
-        return _has_both_labels(latest) or await self._registrations.has_active_defect(latest)
+        return has_defects(latest.values())
 
     async def find_blocking_defects(
         self, archive: Archive, stable: Manifest, candidate: Manifest

@@ -3,11 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-import functools
 import time
-from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Coroutine, Sequence
-from typing import Any
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
 
 from refbank.batching import Call
 from refbank.errors import OverloadedError
@@ -20,7 +18,7 @@ from refbank.protocol.records import (
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.features import FeatureLevel
-from refbank.server.concurrency import SharedCall, SingleFlight
+from refbank.server.concurrency import SingleFlight
 from refbank.server.ingest.record_set import Change, RecordSet, Update
 from refbank.vectors import Vectors
 
@@ -28,11 +26,8 @@ MAX_HOURLY_RECORD_COUNT = 1024
 
 
 class PartTypeRecords:
-    def __init__(
-        self, feature_level: FeatureLevel, rerun_gate: Callable[[str], Coroutine[Any, Any, None]]
-    ) -> None:
-        self._feature_level, self._rerun_gate = feature_level, rerun_gate
-        self._reruns, self._writers = defaultdict[str, SharedCall[None]](SharedCall), SingleFlight()
+    def __init__(self, feature_level: FeatureLevel) -> None:
+        self._feature_level, self._writers = feature_level, SingleFlight()
         self._queues: dict[str, deque[Call[Change, LedgerRecord | None]]] = {}  # by part type ID
         self._counted_hour, self._station_counts = 0.0, Counter[str]()
 
@@ -41,13 +36,6 @@ class PartTypeRecords:
         if archive.coordinator.catalog.feature_level < FEATURE_LEVEL_0_6:
             await self._feature_level.require_level(FEATURE_LEVEL_0_6, action)
         return RecordSet(archive)
-
-    async def rerun_gate(self, name: str) -> None:
-        """Return once no promotion that ignores an earlier change can succeed.
-
-        Concurrent changes share one write of the catalog, which starts after all of them.
-        """
-        await self._reruns[name].run_call(functools.partial(self._rerun_gate, name))
 
     def charge_station(self, caller: Credential, record_count: int) -> None:
         """Limit the records of a station, since each is kept for good. Each node counts its own."""
@@ -86,10 +74,9 @@ class PartTypeRecords:
         decide: Callable[[LatestRecords], Update | None],
         action: str,
         patches: Vectors | memoryview | None = None,
-        needs_rerun: Callable[[], bool] = lambda: True,
         request_id: str | None = None,
     ) -> LedgerRecord | None:
-        """Apply a `Change`, and then `rerun_gate` if `needs_rerun`."""
+        """Apply a `Change`, and return the latest record of `key`."""
         record_set = await self.open_for_writing(archive, action)
         future: asyncio.Future[LedgerRecord | None] = asyncio.get_running_loop().create_future()
         queue = self._queues.setdefault(part_type_id := archive.part_type_id, deque())
@@ -97,13 +84,8 @@ class PartTypeRecords:
         self._writers.start_task(
             part_type_id, lambda: self._write_changes(record_set, part_type_id)
         )
-        record = await future
-        if needs_rerun():
-            await self.rerun_gate(archive.name)
-        return record
+        return await future
 
     async def add_records(self, archive: Archive, records: Sequence[LedgerRecord]) -> None:
         """Unite the part type's set with `records`, and return once they are confirmed."""
         await (await self.open_for_writing(archive, "add records")).add_records(records)
-        if any(record.key for record in records):
-            await self.rerun_gate(archive.name)

@@ -21,8 +21,6 @@ from refbank.protocol.records import (
     is_near_limit,
 )
 from refbank.server.archive.archive import Archive
-from refbank.server.cluster.administration import list_credentials
-from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.record_set import Update
 from refbank.server.quality.records import PartTypeRecords
 from refbank.vectors import Vectors, compute_vectors_digest
@@ -42,17 +40,10 @@ def _get_defect(latest: Mapping[str, LedgerRecord], key: str) -> StoredDefect | 
 
 
 class Registrations:
-    def __init__(
-        self,
-        records: PartTypeRecords,
-        coordinator: Coordinator,
-        first_administrator: Credential | None,
-    ) -> None:
-        self._first_administrator = first_administrator
-        self._records, self._coordinator = records, coordinator
-        # The credentials, as of the last revocation that this node has seen.
-        self._known_ids = self._revoked_ids = frozenset[str]()
-        self._revoked_subjects = frozenset[str]()  # stations without any valid credential
+    """A registration protects its defect until a record dismisses, removes or overrides it."""
+
+    def __init__(self, records: PartTypeRecords) -> None:
+        self._records = records
 
     # Changes
 
@@ -67,27 +58,21 @@ class Registrations:
             credential_id=caller.credential_id,
         )
 
-        is_routine = False
-
         def decide(latest: dict[str, LedgerRecord]) -> Update | None:
-            nonlocal is_routine
             if (stored := latest[key].value if key in latest else None) == value:
                 return None
+            # Any other renewal fails the running promotion, which a large fleet would so starve.
+            channel = archive.coordinator.catalog.channels.get(archive.name)
             is_routine = (
                 isinstance(stored, StoredThreshold)
-                and stored.credential_id == value.credential_id
                 and stored.threshold_cap >= value.threshold_cap
+                and channel is not None
+                and channel.block is None
             )
-            return Update(replace(create_record(caller.subject), value=value))
+            record = replace(create_record(caller.subject), value=value)
+            return Update(record, is_routine=is_routine)
 
-        def needs_rerun() -> bool:
-            """A rerun fails the running promotion, so a large fleet's renewals would starve it."""
-            channel = self._coordinator.catalog.channels.get(archive.name)
-            return not is_routine or channel is None or channel.block is not None
-
-        await self._records.update_value(
-            archive, key, decide, "register a defect", None, needs_rerun
-        )
+        await self._records.update_value(archive, key, decide, "register a defect")
 
     async def register_defect(
         self,
@@ -135,11 +120,17 @@ class Registrations:
         author: str,
         request_id: str | None = None,
     ) -> None:
-        """An unknown defect is no error. The station sends the audit entry of its decision."""
+        """An unknown defect is no error."""
         key = format_defect_key(station_id, defect_id)
 
         def decide(latest: dict[str, LedgerRecord]) -> Update | None:
-            return Update(create_record(author)) if _get_defect(latest, key) else None
+            if _get_defect(latest, key) is None:
+                return None
+            description = f"the registration of defect_id={defect_id} of station_id={station_id}"
+            record = create_audit_record(
+                "defect_removal", author=author, reason=None, description=description
+            )
+            return Update(record)
 
         await self._records.update_value(
             archive, key, decide, "unregister a defect", request_id=request_id
@@ -176,21 +167,6 @@ class Registrations:
 
     # Queries
 
-    async def _update_credentials(self) -> None:
-        """Read the credentials only after a revocation."""
-        if (revoked_ids := frozenset(self._coordinator.catalog.revoked_ids)) != self._revoked_ids:
-            listed = await list_credentials(self._coordinator, self._first_administrator)
-            stations = [item for item in listed if item.role == "station"]
-            subjects = {item.subject for item in stations}
-            subjects -= {item.subject for item in stations if not item.revoked}
-            self._known_ids = frozenset(item.credential_id for item in listed)
-            self._revoked_ids, self._revoked_subjects = revoked_ids, frozenset(subjects)
-
-    def _is_revoked(self, threshold: StoredThreshold) -> bool:
-        """A station that has replaced its credential, even since the last read, is not revoked."""
-        is_issued_later = threshold.credential_id not in self._known_ids
-        return threshold.station_id in self._revoked_subjects and not is_issued_later
-
     def _create_messages(
         self, latest: Mapping[str, LedgerRecord], record_keys: Iterable[str]
     ) -> Iterator[RegisteredDefect]:
@@ -209,14 +185,9 @@ class Registrations:
                     threshold_cap=threshold.threshold_cap,
                     credential_id=threshold.credential_id,
                     updated_at=record.created_at,
-                    is_revoked=self._is_revoked(threshold),
                     dismissed_by=record.author if defect.is_dismissed else None,
                     dismissal_reason=record.reason if defect.is_dismissed else None,
                 )
-
-    async def has_active_defect(self, latest: Mapping[str, LedgerRecord]) -> bool:
-        await self._update_credentials()
-        return any(item.is_active for item in self._create_messages(latest, latest))
 
     async def list_defects(
         self, latest: Mapping[str, LedgerRecord], station_id: str | None = None
@@ -225,6 +196,5 @@ class Registrations:
         prefix = "defect/" if station_id is None else format_defect_key(station_id, "")
         if not (defect_keys := [key for key in latest if key.startswith(prefix)]):
             return []
-        await self._update_credentials()
         messages = self._create_messages(latest, sorted(defect_keys))
         return await asyncio.to_thread(list, messages)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from refbank.errors import UnavailableError
+from refbank.protocol.outlier_rule import find_high_scores
 from refbank.station.calibration.part_model import (
     PartModel,
     find_unlike_minority,
@@ -30,7 +31,6 @@ from refbank.station.calibration.threshold_rule import (
     compute_threshold_rank,
     count_late_outliers,
     count_required_scores,
-    find_high_scores,
 )
 from refbank.station.calibration.young_bank import (
     FarthestPatches,

@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from refbank.station.calibration.threshold_rule import compute_limit_factor
+from refbank.protocol.outlier_rule import compute_limit_factor
 from refbank.vectors import Vectors
 
 MAX_PART_DISTANCE = 2.0  # 1 is the distance of a calibration part at _QUANTILE

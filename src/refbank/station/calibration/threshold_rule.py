@@ -12,10 +12,6 @@ from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
 
-# A score is an outlier if it exceeds the median by this many times the distance from the median to
-# the upper quartile. journal/station-outliers.md has the measurements.
-_MAX_SCORE_EXCESS = 5.5
-_FULL_PART_COUNT, _PART_COUNT_NOISE = 99, 8.0
 # A recalibration sets aside only scores above this multiple of the upper quartile, since nobody
 # looks at their images, and at most this share of the parts, since more of them are a variant.
 _LATE_OUTLIER_RATIO, _MAX_LATE_OUTLIER_SHARE = 2.0, 0.1
@@ -82,19 +78,6 @@ def compute_threshold_rank(
             f"needs at least {math.ceil(1 / rate) - 1}"
         )
     return max(1, math.floor(rate * (part_count - outlier_count + 1)))
-
-
-def compute_limit_factor(part_count: int) -> float:
-    """Few calibration parts give noisy quantiles, so the limits that follow from them are wider."""
-    return 1 + _PART_COUNT_NOISE * max(0.0, 1 / part_count - 1 / _FULL_PART_COUNT)
-
-
-def find_high_scores(scores: NDArray[np.floating[Any]]) -> NDArray[np.bool_]:
-    """Return a mask of the parts that score far above the others: at most a quarter of them."""
-    median, upper_quartile = np.quantile(scores, [0.5, 0.75])
-    # If most scores are equal, as for copies of one image, their range is unknown.
-    max_excess = _MAX_SCORE_EXCESS * (upper_quartile - median) or math.inf
-    return np.asarray(scores > median + max_excess * compute_limit_factor(len(scores)))
 
 
 def count_required_scores(part_count: int, rank: int) -> int:

@@ -103,6 +103,25 @@ class StoredCalibration(msgspec.Struct, frozen=True, kw_only=True, tag="calibrat
     digest: str  # of a station's calibration export, which is the record's blob
 
 
+class StoredCopy(msgspec.Struct, frozen=True, array_like=True):
+    row_index: int
+    removed_vector_id: int
+    removed_station_id: str
+    distance: float
+
+
+class StoredCopies(msgspec.Struct, frozen=True, kw_only=True, tag="near_copies"):
+    """Rows that resemble removed rows. The removal guard ignores them until they are kept."""
+
+    contribution_id: str
+    copies: tuple[StoredCopy, ...]
+
+
+class KeptCopies(msgspec.Struct, frozen=True, kw_only=True, tag="kept_copies"):
+    contribution_id: str
+    row_indices: tuple[int, ...]
+
+
 class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
     record_id: RecordId
     author: str
@@ -119,6 +138,8 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         | StoredProtection
         | StoredExtractor
         | StoredCalibration
+        | StoredCopies
+        | KeptCopies
         | None
     ) = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced

@@ -9,6 +9,7 @@ exchange all of that part type's records.
 CATALOG = "catalog/"
 CATALOG_CHANGED = "catalog-changed"
 EPOCH = "catalog/epoch"  # raised by disaster recovery, after which revisions may be lower
+HAS_BACKUP = "catalog/has-backup"  # absent until release 0.7.0 has seen a backup or a restore
 EPOCH_LINEAGE = "catalog/epoch-lineage"  # random names of the last epochs; see catalog.py
 CLUSTER_ID = "catalog/cluster-id"  # never changes; every write is conditional on its value
 IDENTITY = "catalog/identity"  # the same ID, with the ancestors that a restore adds

@@ -13,6 +13,7 @@ from refbank.banks.tables import RowIndices
 from refbank.errors import ConflictError
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    RECORD_VALUES_LEDGER_FORMAT_VERSION,
     REMOVAL_SET_LEDGER_FORMAT_VERSION,
     SPARSE_LEDGER_FORMAT_VERSION,
     WITHDRAWING_LEDGER_FORMAT_VERSION,
@@ -25,7 +26,7 @@ from refbank.protocol.ledger import (
     Withdrawal,
 )
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.records import LedgerRecord, unite_records
+from refbank.protocol.records import LedgerRecord, needs_release_0_7, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.vectors import Distances, VectorIds
 
@@ -197,6 +198,8 @@ class DraftLedger:
             format_version = SPARSE_LEDGER_FORMAT_VERSION
         if self._removals or self._records:
             format_version = REMOVAL_SET_LEDGER_FORMAT_VERSION
+        if any(map(needs_release_0_7, self._records)):
+            format_version = RECORD_VALUES_LEDGER_FORMAT_VERSION
         chunk = LedgerChunk(
             format_version=format_version,
             removals=self._removals,

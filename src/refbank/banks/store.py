@@ -12,6 +12,7 @@ from refbank.banks.history import History
 from refbank.formats import decode_record
 from refbank.protocol.ledger import (
     LEDGER_FORMAT_VERSION,
+    RECORD_VALUES_LEDGER_FORMAT_VERSION,
     REMOVAL_SET_LEDGER_FORMAT_VERSION,
     SPARSE_LEDGER_FORMAT_VERSION,
     WITHDRAWING_LEDGER_FORMAT_VERSION,
@@ -67,6 +68,7 @@ def read_ledger_chunk(blobs: BlobStore, digest: str) -> LedgerChunk:
         WITHDRAWING_LEDGER_FORMAT_VERSION,
         SPARSE_LEDGER_FORMAT_VERSION,
         REMOVAL_SET_LEDGER_FORMAT_VERSION,
+        RECORD_VALUES_LEDGER_FORMAT_VERSION,
     )
     return decode_record(blobs.read(digest), LedgerChunk, versions, "the ledger chunk")
 

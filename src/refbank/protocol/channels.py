@@ -68,7 +68,8 @@ class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     first_version: int  # that publishes the surviving bank again, and so may become `stable`
     lost_revision: int = 0  # the highest lost `protection_revision` that a station has presented
-    awaits_station: bool = False  # A station's head that shows no lost protection ends it.
+    awaits_station: bool = False  # A station's head that shows no lost protection sets the next.
+    is_repeated: bool = False  # The known decisions are repeated; only a wait for copies remains.
 
 
 class ChannelState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -132,7 +133,8 @@ class Channel(msgspec.Struct, frozen=True, kw_only=True):
     promoted_by: str | None = None  # None for an automatic promotion
     reason: str | None = None
     block: GateBlock | None = None
-    is_suspended: bool = False  # after a restore or a recovery, until the policy is set again
+    is_suspended: bool = False  # after a restore or a recovery, which may have lost a protection
+    awaits_decisions: bool = False  # The suspension outlasts the wait for the holders' copies.
     is_backed_up: bool | None = None  # in the reply to a change, once the cluster has had a backup
 
 

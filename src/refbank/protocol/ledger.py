@@ -19,6 +19,7 @@ LEDGER_FORMAT_VERSION = 1
 WITHDRAWING_LEDGER_FORMAT_VERSION = 2  # of a chunk with withdrawals, which no reader may ignore
 SPARSE_LEDGER_FORMAT_VERSION = 3  # of the chunks after a gap in the vector IDs
 REMOVAL_SET_LEDGER_FORMAT_VERSION = 4  # of a chunk with `removals` or `records`
+RECORD_VALUES_LEDGER_FORMAT_VERSION = 5  # of a chunk with a record that `needs_release_0_7`
 # The `withdrawn_by` of the rows that one version removes for a split retraction. No name equals it.
 PARTIAL_RETRACTION_AUTHOR = "(retraction)"
 PARTIAL_WITHDRAWAL_PREFIX = "(withdrawal) "  # precedes the author in a split withdrawal's parts

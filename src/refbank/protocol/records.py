@@ -122,6 +122,13 @@ class KeptCopies(msgspec.Struct, frozen=True, kw_only=True, tag="kept_copies"):
     row_indices: tuple[int, ...]
 
 
+class StoredHolder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="holder"):
+    """A station that may hold copies of removals; see copy_waits.py."""
+
+    station_id: str
+    presented_epoch_id: str | None = None  # in which it has last presented them
+
+
 class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
     record_id: RecordId
     author: str
@@ -140,9 +147,20 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         | StoredCalibration
         | StoredCopies
         | KeptCopies
+        | StoredHolder
         | None
     ) = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
+
+
+def format_holder_key(station_id: str) -> str:
+    return f"holder/{station_id}"
+
+
+def needs_release_0_7(record: LedgerRecord) -> bool:
+    """Return whether release 0.6.0 cannot decode the record's value."""
+    earlier = StoredPart, StoredDefect, StoredThreshold, StoredExtractor, StoredCalibration
+    return record.value is not None and not isinstance(record.value, earlier)
 
 
 def is_gate_key(key: str | None) -> bool:

@@ -318,11 +318,15 @@ class Promotions:
             state = await self._apply_policy(archive, snapshot, state)
             await write_state(archive, snapshot, state, record=record)
 
-    async def resume_promotions(self, archive: Archive, revision: int) -> ChannelSnapshot:
-        """Call it once the decisions of a backup with that `protection_revision` are repeated."""
+    async def resume_promotions(
+        self, archive: Archive, revision: int | None, *, awaits_copies: bool = False
+    ) -> ChannelSnapshot:
+        """Call it once the decisions of a backup with that `protection_revision` are repeated,
+        or with None once the wait for copies has ended."""
         while True:
             snapshot = await read_snapshot(archive.coordinator, archive.name)
-            if (state := apply_repeated_revision(snapshot.state, revision)) == snapshot.state:
+            state = apply_repeated_revision(snapshot.state, revision, awaits_copies=awaits_copies)
+            if state == snapshot.state:
                 return snapshot
             state = await self._apply_policy(archive, snapshot, state)
             await write_state(archive, snapshot, state, recipients=self._list_recipients(archive))

@@ -48,6 +48,7 @@ class ChannelSnapshot:
             policy=state.policy,
             policy_revision=state.policy_revision,
             is_suspended=state.suspension is not None,
+            awaits_decisions=state.suspension is not None and not state.suspension.is_repeated,
             **{field: getattr(state, field) for field in details},
         )
 

@@ -65,11 +65,18 @@ def apply_presented_revision(state: ChannelState, head: Head | None, revision: i
     return replace(state, suspension=suspension)
 
 
-def apply_repeated_revision(state: ChannelState, revision: int) -> ChannelState:
-    """Return the state once the protections up to `revision` have been repeated or given up."""
-    if state.suspension is None:
+def apply_repeated_revision(
+    state: ChannelState, revision: int | None, *, awaits_copies: bool = False
+) -> ChannelState:
+    """Return the state once the protections up to `revision`, if any, are repeated or given up.
+
+    The suspension outlasts `awaits_copies`, since an awaited station may know a later revision.
+    """
+    if (suspension := state.suspension) is None:
         return state
-    state = replace(state, known_revision=max(state.known_revision, revision))
-    assert state.suspension is not None
-    is_complete = state.suspension.lost_revision <= state.known_revision
-    return replace(state, suspension=None) if is_complete else state
+    if revision is not None:
+        state = replace(state, known_revision=max(state.known_revision, revision))
+        is_repeated = suspension.lost_revision <= state.known_revision
+        suspension = replace(suspension, is_repeated=is_repeated)
+    has_ended = suspension.is_repeated and not awaits_copies
+    return replace(state, suspension=None if has_ended else suspension)

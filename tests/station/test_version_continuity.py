@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from refbank import errors
-from refbank.banks.version_numbers import MAX_CLAIMED_VERSION
+from refbank.banks.version_numbers import MAX_CLAIMED_VERSION, compute_unverified_limit
 from refbank.client.restore import open_restore_client
 from refbank.concurrency import run_coroutine
 from refbank.protocol.config_files import ClientConfig, read_config_file
@@ -182,3 +182,42 @@ def test_a_snapshot_from_between_two_recoveries_is_a_rollback(
     head = line.client.get_signed_head(line.part_type)
     load_snapshot(cluster, tmp_path / "second")
     assert line.client.check_signed_head(line.part_type, head).outcome == "lost"
+
+
+def test_an_unverified_claim_is_bounded_and_suspends_nothing(clientless_line, clusters):  # noqa: F811
+    def present_claim(**changes):
+        statement = msgspec.json.encode(replace(read_statement(head), **changes)).decode()
+        claim = SignedHead(statement=statement, signature=head.signature)
+        assert station_client.check_signed_head(line.part_type, claim).outcome == "obsolete"
+        return line.publish_vectors(line.sample_patches(1, offset=3))
+
+    line = clientless_line
+    head = line.client.get_signed_head(line.part_type)
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    token = line.client.create_credential("station", "s9").token
+    station_client, version = clusters._cluster.create_client(token), line.get_head().version
+    restored_at_ms = line.client.fetch_cluster_identity().restored_at_ms
+    sibling = replace(line.client.get_cluster_identity(), cluster_id="sibling")
+    sibling = replace(sibling, restored_at_ms=MAX_CLAIMED_VERSION - 1)
+    assert present_claim(version=MAX_CLAIMED_VERSION - 1, cluster=sibling) == version + 1
+    assert line.client.fetch_cluster_identity().restored_at_ms == restored_at_ms
+    assert present_claim(protection_revision=1000) == version + 2
+    assert line.client.get_channel(line.part_type).version == version + 2
+    assert "'s9' presents version=1" in clusters._cluster.get_log_path(0).read_text()
+
+    # A second restore must accept the true heads that follow the largest accepted claim.
+    claimed_version = compute_unverified_limit(time.time()) - 1
+    assert claimed_version < present_claim(version=claimed_version)
+    assert line.get_head().version <= compute_unverified_limit(time.time())
+
+
+def test_a_head_that_the_backups_key_has_signed_suspends_stable(clientless_line, clusters):  # noqa: F811
+    line = clientless_line
+    clusters.run_command("backup", "backup")
+    line.client.set_promotion_policy(line.part_type, "manual")
+    head = line.client.get_signed_head(line.part_type)
+    clusters.restore_backup("backup")
+    token = line.client.create_credential("station", "s9").token
+    clusters._cluster.create_client(token).check_signed_head(line.part_type, head)
+    assert line.client.get_channel(line.part_type).is_suspended

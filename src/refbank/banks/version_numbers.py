@@ -8,6 +8,7 @@ _ORIGIN_MILLISECONDS = 1_700_000_000_000
 _VECTOR_IDS_PER_MILLISECOND = 4096
 MAX_CLAIMED_VERSION = 3_800_000_000_000  # the year 2090; see `compute_version_above_claim`
 _CLAIM_MARGIN = 3_600_000
+_MAX_UNVERIFIED_LEAD_SECONDS = 90 * 86_400.0
 _MAX_CLOCK_LEAD_SECONDS = 86_400.0  # covers any wrong time zone
 _VERSIONS_PER_SECOND_OF_LEAD = 10
 
@@ -29,12 +30,25 @@ def compute_unused_version(version: int, published_at: float, now: float) -> int
     return unused
 
 
+def is_numbered_by_clock(version: int) -> bool:
+    """Return whether a restore or a recovery has preceded `version`."""
+    return version >= _ORIGIN_MILLISECONDS
+
+
 def compute_version_above_claim(version: int) -> int:
     """Return a number above the successors of a station's lost `version`, which others may hold.
 
-    The claim cannot always be verified, so a caller ignores one above MAX_CLAIMED_VERSION.
+    A caller ignores a claim above MAX_CLAIMED_VERSION, or above `compute_unverified_limit`.
     """
     return version + _CLAIM_MARGIN
+
+
+def compute_unverified_limit(now: float) -> int:
+    """Return the highest version number or time, in Unix milliseconds, after an unverified claim.
+
+    It rises faster than the versions that follow it, so a later restore accepts their heads.
+    """
+    return min(int(1000 * (now + _MAX_UNVERIFIED_LEAD_SECONDS)), MAX_CLAIMED_VERSION)
 
 
 def compute_unused_vector_id(first_version: int) -> int:

@@ -21,7 +21,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, Endpoint
 from refbank.server.cluster.member_announcements import MAX_CATALOG_BYTES
 from refbank.server.ingest.head_witness import HEAD_CHECKS_PATH
-from refbank.server.ingest.rollbacks import read_own_statement, read_related_statement
+from refbank.server.ingest.rollbacks import is_signed_by, read_own_statement, read_related_statement
 from refbank.server.node import Node
 
 
@@ -80,7 +80,15 @@ class HeadApi:
                 statement, credential.subject, is_from_node=is_from_node
             )
         elif (statement := read_related_statement(head, node.catalog.identity, name)) is not None:
-            check = await node.rollbacks.supersede_head(statement, credential.subject)
+            # The backup has its ancestors' keys. An administrator needs no signature.
+            public_keys = await node.receipt_signer.list_trusted_keys(node.coordinator)
+            public_keys += [key.public_key for key in node.keyring.private_keys]
+            is_verified = credential.role == "admin" or is_signed_by(head, public_keys)
+            check = await node.rollbacks.supersede_head(
+                statement, credential.subject, is_verified=is_verified
+            )
+            if not is_verified:
+                return check
         else:
             return HeadCheck(outcome="obsolete")
         if check.outcome != "lost" and credential.role not in ("node", "scorer"):

@@ -17,6 +17,7 @@ from refbank.protocol.backups import Decision
 from refbank.protocol.layout_rules import check_new_name, normalize_name
 from refbank.protocol.limits import (
     MAX_PART_TYPE_COUNT,
+    MAX_SEQUENCE,
     MAX_SHARD_COUNT,
     MAX_TEXT_LENGTH,
     validate_name,
@@ -263,13 +264,20 @@ async def update_part_type(
 
 
 async def skip_lost_versions(
-    coordinator: Coordinator, name: str, lost_version: int, *, republishes: bool = False
+    coordinator: Coordinator,
+    name: str,
+    lost_version: int,
+    *,
+    republishes: bool = False,
+    max_version: int = MAX_SEQUENCE,
 ) -> None:
     """Give the next version of an existing part type a number above `lost_version`.
 
     The number is chosen as in a recovery, since the version's vector IDs are derived from it.
-    With `republishes`, that version does not wait for a change of the ledger.
+    With `republishes`, that version does not wait for a change of the ledger. `max_version`
+    takes precedence over `lost_version`.
     """
+    lost_version = min(lost_version, max_version - 1)
     key, head_key, lock_key = keys.PART_TYPES + name, keys.HEADS + name, keys.HOLDS + name
     while True:
         snapshot = await coordinator.transact(reads=[key, head_key, lock_key])
@@ -279,6 +287,7 @@ async def skip_lost_versions(
             return
         now = time.time()
         next_version = compute_unused_version(lost_version, head.published_at if head else now, now)
+        next_version = min(next_version, max_version)
         if head is None:
             part_type = msgspec.structs.replace(part_type, first_version=next_version)
             puts = {key: msgspec.json.encode(part_type)}

@@ -16,7 +16,11 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
-from refbank.banks.version_numbers import MAX_CLAIMED_VERSION, compute_version_above_claim
+from refbank.banks.version_numbers import (
+    MAX_CLAIMED_VERSION,
+    compute_unverified_limit,
+    compute_version_above_claim,
+)
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.heads import HeadCheck, HeadStatement, SignedHead, read_statement, verify_head
@@ -27,8 +31,10 @@ from refbank.protocol.identity import (
     is_earlier_sibling,
     shares_history,
 )
+from refbank.protocol.limits import MAX_SEQUENCE
 from refbank.protocol.messages import Problem
 from refbank.protocol.part_type_ids import parse_generation
+from refbank.protocol.signatures import verify_signature
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster import keys
@@ -83,6 +89,11 @@ def read_own_statement(
     return None
 
 
+def is_signed_by(head: SignedHead, public_keys: Iterable[str]) -> bool:
+    encoded = head.statement.encode()
+    return any(verify_signature(key, "head", encoded, head.signature) for key in public_keys)
+
+
 def read_related_statement(
     head: SignedHead, identity: ClusterIdentity | None, part_type: str
 ) -> HeadStatement | None:
@@ -134,24 +145,36 @@ class Rollbacks:
         await archive.catch_up(head)
         return archive
 
-    async def supersede_head(self, statement: HeadStatement, reported_by: str) -> HeadCheck:
-        """Continue above a head that a restore or a recovery has given up."""
+    async def supersede_head(
+        self, statement: HeadStatement, reported_by: str, *, is_verified: bool = True
+    ) -> HeadCheck:
+        """Continue above a head that a restore or a recovery has given up.
+
+        Unless `is_verified`, the version numbers and the restore's time stay near the clock.
+        """
         lost, catalog = statement.part_type, self._coordinator.catalog
+        limit = None if is_verified else compute_unverified_limit(time.time())
+        if not is_verified:
+            logger.warning(
+                "%r presents version=%d of part_type=%r with protection_revision=%d, which no "
+                "known key has signed; it suspends nothing",
+                *(reported_by, statement.version, lost.name, statement.protection_revision),
+            )
         self._coordinator.lost_part_types.record_request(lost.part_type_id, lost)
         head = catalog.heads.get(lost.name)
         if lost.part_type_id not in catalog.tombstones and (
             head is None or head.version <= statement.version
         ):
-            await self._continue_above(statement, reported_by)
+            await self._continue_above(statement, reported_by, limit)
         if statement.cluster is not None:
-            await self._follow_sibling(statement.cluster)
+            await self._follow_sibling(statement.cluster, limit or MAX_CLAIMED_VERSION)
         return HeadCheck(outcome="obsolete")
 
-    async def _follow_sibling(self, other: ClusterIdentity) -> None:
+    async def _follow_sibling(self, other: ClusterIdentity, limit: int) -> None:
         """Date this cluster's restore after that of `other`, whose station has moved here."""
         identity = self._coordinator.catalog.identity
         while identity is not None and is_earlier_sibling(other, identity):
-            if other.started_at_ms > MAX_CLAIMED_VERSION:  # Both are Unix milliseconds.
+            if other.started_at_ms >= limit:  # Both are Unix milliseconds.
                 return
             snapshot = await self._coordinator.transact(reads=[keys.IDENTITY])
             identity = decode_identity(snapshot.records)
@@ -162,7 +185,9 @@ class Rollbacks:
                     {keys.IDENTITY: encode_identity(later).encode()},
                 )
 
-    async def _continue_above(self, statement: HeadStatement, reported_by: str) -> None:
+    async def _continue_above(
+        self, statement: HeadStatement, reported_by: str, limit: int | None
+    ) -> None:
         name, version = statement.part_type.name, statement.version
         reads = [keys.PART_TYPES + name, keys.HEADS + name, keys.FIRST_VERSION]
         records = (await self._coordinator.transact(reads=reads)).records
@@ -175,7 +200,7 @@ class Rollbacks:
             is_below = version < max(first_version, decode_first_version(records))
         if is_below:
             return
-        if version > MAX_CLAIMED_VERSION:
+        if version > (MAX_CLAIMED_VERSION if limit is None else limit - 1):
             logger.error("ignoring version=%d of part_type=%r from %r", version, name, reported_by)
         elif part_type is None:  # The station keeps its head, and presents it again.
             command = format_creation_command(statement.part_type.part_type_id, statement.part_type)
@@ -186,7 +211,11 @@ class Rollbacks:
                 *(name, version, reported_by),
             )
             await skip_lost_versions(
-                self._coordinator, name, compute_version_above_claim(version), republishes=True
+                self._coordinator,
+                name,
+                compute_version_above_claim(version),
+                republishes=True,
+                max_version=limit or MAX_SEQUENCE,
             )
 
     async def check_head(

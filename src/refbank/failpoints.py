@@ -10,6 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 FAILPOINT_DIRECTORY_VARIABLE = "REFBANK_FAILPOINT_DIRECTORY"
+# While a test holds it, the called node stores an upload even if the machine's load makes it slow.
+FORWARDING_FAILPOINT = "slow-node-forwarding"
 _DIRECTORY = os.environ.get(FAILPOINT_DIRECTORY_VARIABLE)
 
 
@@ -31,9 +33,13 @@ def trigger_failpoint(name: str) -> None:
         os.kill(os.getpid(), signal_number)
 
 
+def is_failpoint_held(name: str) -> bool:
+    return _DIRECTORY is not None and os.path.exists(Path(_DIRECTORY, f"{name}.wait"))
+
+
 async def wait_at_failpoint(name: str) -> None:
     """Suspend only the calling task, for as long as a test holds `name`."""
-    while _DIRECTORY is not None and os.path.exists(Path(_DIRECTORY, f"{name}.wait")):
+    while is_failpoint_held(name):
         await asyncio.sleep(0.1)
 
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from refbank import AsyncClient
-from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, FORWARDING_FAILPOINT, hold_failpoint
 from refbank.testing import LocalCluster
 from refbank.testing.faults import audit
 from refbank.testing.faults.targets import wait_until_triggered
@@ -31,7 +31,10 @@ async def submit_uploads(endpoints, cluster, uploads, sequence):
 
 async def test_a_group_survives_the_death_of_its_node(tmp_path, create_rows):
     environment, receipts = {FAILPOINT_DIRECTORY_VARIABLE: str(tmp_path)}, []
-    with LocalCluster(tmp_path / "cluster", 3, "etcd", environment=environment) as cluster:
+    with (
+        hold_failpoint(tmp_path, FORWARDING_FAILPOINT),
+        LocalCluster(tmp_path / "cluster", 3, "etcd", environment=environment) as cluster,
+    ):
         client = cluster.create_client()
         for name in NAMES:
             client.create_part_type(name, 16, 1000)

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from refbank import Client
-from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, FORWARDING_FAILPOINT, hold_failpoint
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
@@ -45,6 +45,7 @@ def test_upload_survives_the_loss_of_one_minority_of_disks_at_a_time(tmp_path):
     replicated_path = tmp_path / "ingest-after-replication.stop"
     committed_path = tmp_path / "ingest-after-ledger-commit.stop"
     with (
+        hold_failpoint(tmp_path, FORWARDING_FAILPOINT),
         LocalCluster(tmp_path / "cluster", 5, "etcd", environment=environment) as cluster,
         Client(cluster.endpoints[:1], cluster.admin_token) as client,
         ThreadPoolExecutor(1) as pool,
@@ -52,12 +53,12 @@ def test_upload_survives_the_loss_of_one_minority_of_disks_at_a_time(tmp_path):
         client.create_part_type("panel", 4, 10)
         replicated_path.touch()
         upload = pool.submit(submit_vectors, client)
-        wait_until_triggered(replicated_path)
+        assert wait_until_triggered(replicated_path) == cluster.get_process_id(0)
         replace_disks(cluster, [1, 2])
         replace_disks(cluster, [3, 4])
         committed_path.touch()
         cluster.resume_node(0)
-        wait_until_triggered(committed_path)
+        assert wait_until_triggered(committed_path) == cluster.get_process_id(0)
         replace_disks(cluster, [0])
         client.wait_until_published(upload.result(), TIMEOUT_SECONDS)
         np.testing.assert_array_equal(client.export_vectors("panel"), VECTORS)

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from refbank import Client, errors
-from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, FORWARDING_FAILPOINT, hold_failpoint
 from refbank.server.cluster import keys
 from refbank.storage.sqlite_store import SqliteStore
 from refbank.testing import LocalCluster
@@ -28,7 +28,10 @@ def directory(tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(directory):
     environment = {FAILPOINT_DIRECTORY_VARIABLE: str(directory)}
-    with LocalCluster(directory / "cluster", 3, environment=environment) as cluster:
+    with (
+        hold_failpoint(directory, FORWARDING_FAILPOINT),
+        LocalCluster(directory / "cluster", 3, environment=environment) as cluster,
+    ):
         yield cluster
 
 

@@ -14,6 +14,7 @@ from aiohttp import web
 
 from refbank.concurrency import cancel_tasks
 from refbank.errors import UnavailableError
+from refbank.failpoints import FORWARDING_FAILPOINT, is_failpoint_held
 from refbank.protocol.messages import Member
 from refbank.protocol.uploads import HAS_OTHER_NODES_HEADER, SLOW_LINK_MESSAGE
 from refbank.server.api.routes import PART_TYPE, PIECES_PATH
@@ -37,7 +38,7 @@ _POLL_SECONDS = 1.0
 
 def is_ledger_path(path: str) -> bool:
     """Return whether the endpoint is idempotent, has a small response and writes to the disk."""
-    return path.startswith(_LEDGER_PATHS)
+    return path.startswith(_LEDGER_PATHS) and not is_failpoint_held(FORWARDING_FAILPOINT)
 
 
 def _may_move(path: str) -> bool:

@@ -1,4 +1,4 @@
-"""A station of the last release follows the head, and its node never answers for `stable`."""
+"""A station of the last release follows `stable`, and its node cannot join an upgraded cluster."""
 
 import os
 import shutil
@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from refbank import Client, Station, errors
-from refbank.server.identity.label import CHANNELS_LABEL_FORMAT_VERSION, read_label
+from refbank.server.identity.label import LABEL_FORMAT_VERSION_0_7, read_label
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -45,16 +45,16 @@ def keep_stable_behind(client):
     return stable, publish_rows(client, 2)
 
 
-def test_a_station_of_the_last_release_follows_the_head_and_keeps_it_after_its_upgrade(
+def test_a_station_of_the_last_release_follows_stable_and_keeps_it_after_its_upgrade(
     tmp_path, previous_source
 ):
     with LocalCluster(tmp_path / "cluster", 1) as cluster:
         client = cluster.create_client()
-        _, head = keep_stable_behind(client)
+        stable, _ = keep_stable_behind(client)
         command = [sys.executable, "-P", "-c", STATION_SCRIPT, cluster.client_config_path, tmp_path]
         environment = os.environ | {"PYTHONPATH": str(previous_source)}
         output = subprocess.run(command, env=environment, check=True, stdout=subprocess.PIPE).stdout
-        assert list(map(int, output.split())) == [head, head]
+        assert list(map(int, output.split())) == [stable, stable]
 
         publish_rows(client, 3)
         for scoring in "local", "cluster":
@@ -62,11 +62,11 @@ def test_a_station_of_the_last_release_follows_the_head_and_keeps_it_after_its_u
             with Station(client, "door", station_id=scoring, **options) as station:
                 station.wait_until_ready()
                 verdict = station.inspect_part(ROWS[:4], timeout_seconds=120)
-                assert (verdict.version, verdict.scoring) == (head, scoring)
+                assert (verdict.version, verdict.scoring) == (stable, scoring)
 
 
 @pytest.mark.parametrize("index", [0, 3], ids=["storage", "scoring-only"])
-def test_a_node_of_the_last_release_cannot_serve_a_cluster_with_channels(
+def test_a_node_of_the_last_release_cannot_serve_an_upgraded_cluster(
     tmp_path, previous_source, index
 ):
     environments = {}
@@ -79,16 +79,18 @@ def test_a_node_of_the_last_release_cannot_serve_a_cluster_with_channels(
     ) as cluster:
         keep_stable_behind(cluster.create_client())
         directory, log_path = cluster.get_data_directory(index), cluster.get_log_path(index)
-        wait_until(lambda: read_label(directory).format_version == CHANNELS_LABEL_FORMAT_VERSION)
+        wait_until(lambda: read_label(directory).format_version == LABEL_FORMAT_VERSION_0_7)
         cluster.stop_node(index)
         environments[index] = {"PYTHONPATH": str(previous_source)}
         cluster.start_node(index)
         wait_until(lambda: not cluster.is_node_running(index))
-        assert "format_version=2; this release reads only 1" in log_path.read_text()
+        assert "format_version=3; this release reads only (1, 2)" in log_path.read_text()
 
         shutil.rmtree(directory)
         cluster.start_node(index)
-        wait_until(lambda: "runs release 0.5.0" in cluster.get_log_path(1).read_text())
+        wait_until(
+            lambda: "runs a release with feature_level=3" in cluster.get_log_path(1).read_text()
+        )
         with Client([cluster.endpoints[index]], cluster.admin_token) as client:
             with pytest.raises(errors.UnavailableError):
                 client.get_channel("door", timeout_seconds=10)

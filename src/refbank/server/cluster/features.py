@@ -7,6 +7,7 @@ from collections.abc import Mapping
 
 from refbank.errors import ConflictError, UnavailableError
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import MIN_FEATURE_LEVEL
 from refbank.server.cluster.coordinator import Coordinator
 
 FEATURE_LEVEL_HEADER = "Refbank-Feature-Level"  # in each request of a node, from release 0.6.0
@@ -37,10 +38,12 @@ class FeatureLevel:
         return [node_id for node_id, member_level in levels.items() if member_level < level]
 
     def check_peer(self, node_id: str, headers: Mapping[str, str]) -> None:
-        """Give a node of release 0.5.0 no state once it could answer for `stable` with the head."""
-        if FEATURE_LEVEL_HEADER not in headers and self._catalog.has_fixed_stable:
+        """Give an outdated node no state: it would drop or ignore what protects the lines."""
+        level, required = headers.get(FEATURE_LEVEL_HEADER), self._catalog.feature_level
+        if self._catalog.has_fixed_stable if level is None else int(level) < required:
             message = (
-                f"node {node_id} runs release 0.5.0, but the cluster uses channels; upgrade it"
+                f"node {node_id} runs a release with feature_level={level or MIN_FEATURE_LEVEL}, "
+                f"but the cluster needs {required}; upgrade it"
             )
             if node_id not in self._refused_ids:
                 self._refused_ids.add(node_id)

@@ -27,8 +27,8 @@ from refbank.system.files import (
 
 LABEL_FILE_NAME = "cluster"
 LABEL_FORMAT_VERSION = 1
-# The same fields. Release 0.5.0, which would answer for `stable` with the head, refuses the disk.
-CHANNELS_LABEL_FORMAT_VERSION = 2
+# The same fields. Each makes the releases before it refuse the disk, whose data they would misread.
+LABEL_FORMAT_VERSION_0_6, LABEL_FORMAT_VERSION_0_7 = 2, 3
 FOREIGN_DISK_ADVICE = "nothing in it was changed; move it away and start with an empty directory"
 # Not imported from their owners, which import this module.
 _PROGRESS_FILE_NAME, _ETCD_DIRECTORY_NAME = "progress", "etcd"
@@ -47,9 +47,8 @@ def read_label(directory: Path) -> Label | None:
     path = directory / LABEL_FILE_NAME
     if (content := read_checked_file(path)) is None:
         return None
-    return decode_record(
-        content, Label, (LABEL_FORMAT_VERSION, CHANNELS_LABEL_FORMAT_VERSION), str(path)
-    )
+    versions = (LABEL_FORMAT_VERSION, LABEL_FORMAT_VERSION_0_6, LABEL_FORMAT_VERSION_0_7)
+    return decode_record(content, Label, versions, str(path))
 
 
 def write_label(directory: Path, label: Label) -> None:

@@ -11,12 +11,13 @@ from collections.abc import Iterator
 from refbank.errors import ForeignClusterError
 from refbank.protocol.identity import ClusterIdentity, encode_identity
 from refbank.protocol.messages import Problem
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.config import NodeConfig
 from refbank.server.identity.join_decision import IdentityReport, decide_join
 from refbank.server.identity.label import (
-    CHANNELS_LABEL_FORMAT_VERSION,
-    LABEL_FORMAT_VERSION,
+    LABEL_FORMAT_VERSION_0_6,
+    LABEL_FORMAT_VERSION_0_7,
     Label,
     is_cache_only,
     load_identity,
@@ -96,10 +97,9 @@ class IdentityMonitor:
     async def update_labels(self) -> None:
         """Keep the disk's label current, and label the store of an upgraded cluster."""
         has_quorum = self._peers.has_quorum()
+        is_upgraded = self._catalog.feature_level >= FEATURE_LEVEL_0_7
         label = Label(
-            format_version=CHANNELS_LABEL_FORMAT_VERSION
-            if self._catalog.has_fixed_stable
-            else LABEL_FORMAT_VERSION,
+            format_version=LABEL_FORMAT_VERSION_0_7 if is_upgraded else LABEL_FORMAT_VERSION_0_6,
             deployment_id=self._config.deployment_id,
             identity=self.get_identity(),
             is_provisional=self._is_provisional and not has_quorum,

@@ -175,9 +175,7 @@ class StationLoad:
 
     def inspect_part(self) -> None:
         part_index, started_at = next(self._part_indices), time.monotonic()
-        verdict = self._station.inspect_part(
-            sample_inspected_part(part_index), timeout_seconds=TIMEOUT_SECONDS
-        )
+        verdict = self._station.inspect_part(sample_inspected_part(part_index))
         _print_event(
             Inspection(
                 self._station.station_id,

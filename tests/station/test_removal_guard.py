@@ -2,15 +2,21 @@
 
 import asyncio
 import contextlib
+import errno
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from refbank import Client
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
+from refbank.protocol.heads import read_statement
 from refbank.protocol.messages import PartTypeSettings
+from refbank.protocol.removed_rows import HeadRemovals
 from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.protocol.withdrawals import RowSelection
@@ -18,10 +24,10 @@ from refbank.replication.removed_row_poller import RemovedRowPoller
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.replicas import Replicas
-from refbank.station import components
-from refbank.station.inspection import removal_tracker, scoring_paths, unlisted_retractions
+from refbank.scoring.remote.scorer import RemoteScorer
+from refbank.station.inspection import removal_tracker, scoring_paths
 from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
-from refbank.station.replica import replica
+from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.replica.source import ClientSource
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -85,6 +91,10 @@ class GuardedLine(Line):
         else:
             rows = [RowSelection(contribution_id=contribution_id, row_indices=(0, 1))]
             self.client.withdraw_rows(self.part_type, rows, reason="a defect")
+
+    def read_head_with_removal(self):
+        head = read_statement(self.client.get_signed_head(self.part_type))
+        return head if head.removal_revision else None
 
     def is_defect_refused(self, station):
         return (station.inspect_part(self.defect).reason or "").startswith(REFUSAL_PREFIX)
@@ -292,75 +302,167 @@ def test_a_removal_arrives_while_the_polled_node_hangs(private_line, monkeypatch
         wait_until(lambda: line.is_defect_refused(station))
 
 
-def test_a_head_whose_list_no_node_sends_stops_all_passes(line, monkeypatch):
+def withhold_lists(monkeypatch, *, keeps_notices):
     def omit_list(poller, response, base):
         return verify_response(poller, replace(response, signed=None), base)
 
-    verify_response = RemovedRowPoller._verify_response
-    with line.open_ready_station(scoring="local") as station, line.hold_merges():
-        monkeypatch.setattr(RemovedRowPoller, "_verify_response", omit_list)
-        line.remove_defect()
-        wait_until(
-            lambda: "no node has sent" in (station.inspect_part(line.good_part).reason or "")
-        )
-        assert station.inspect_part(line.defect).outcome == "not_inspected"
+    def omit_notices(tracker, head):
+        observe_head(tracker, replace(head, removal_notices=()))
+
+    verify_response, observe_head = RemovedRowPoller._verify_response, RemovalTracker.observe_head
+    monkeypatch.setattr(RemovedRowPoller, "_verify_response", omit_list)
+    if not keeps_notices:  # as for a large removal, or beside a node of release 0.6.0
+        monkeypatch.setattr(RemovalTracker, "observe_head", omit_notices)
 
 
-def test_in_an_outage_parts_pass_for_15_minutes_without_a_list(private_line, monkeypatch):
-    def omit_list(poller, response, base):
-        return verify_response(poller, replace(response, signed=None), base)
+def lacks_list(verdict):
+    return "no node has sent their list" in (verdict.reason or "")
 
-    def get_outcome():
-        return station.inspect_part(line.good_part, timeout_seconds=60).outcome
 
-    line, verify_response = private_line, RemovedRowPoller._verify_response
-    options = {"scoring": "local", "trust_stored_version": True}
+@pytest.mark.parametrize("keeps_notices", [True, False])
+def test_a_known_removal_without_its_list_stops_the_defect_in_an_outage_and_after_a_restart(
+    private_line, monkeypatch, keeps_notices
+):
+    def check_verdicts():
+        if keeps_notices:
+            wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
+            assert line.is_defect_refused(station)
+        else:
+            wait_until(lambda: lacks_list(station.inspect_part(line.good_part)))
+            assert lacks_list(station.inspect_part(line.defect))
+
+    line, options = private_line, {"scoring": "local", "trust_stored_version": True}
     with line.open_ready_station(**options) as station, line.hold_merges():
-        monkeypatch.setattr(RemovedRowPoller, "_verify_response", omit_list)
-        line.remove_defect()
-        wait_until(lambda: get_outcome() == "not_inspected")
-        for index in range(PLANT):
+        withhold_lists(monkeypatch, keeps_notices=keeps_notices)
+        line.remove_defect("withdrawal")
+        wait_until(lambda: station.inspect_part(line.defect).outcome == "not_inspected")
+        for index in range(line.cluster.node_count):
             line.cluster.kill_node(index)
-        wait_until(lambda: get_outcome() == "pass")
+        check_verdicts()
     with line.open_station(**options) as station:
-        wait_until(lambda: get_outcome() == "pass")
-        monkeypatch.setattr(removal_tracker, "_UNLISTED_GRACE_SECONDS", 0.0)
-        assert get_outcome() == "not_inspected"
+        check_verdicts()
 
 
-@pytest.mark.parametrize("scoring", ["local", "auto"])
-def test_without_a_list_the_nodes_check_a_replica_below_a_retraction(line, monkeypatch, scoring):
-    """So it is while the cluster has a node of release 0.5.0."""
+def test_no_verdict_after_a_head_passes_its_removed_defect(line, monkeypatch):
+    """The poll of the head resumes before that of the list when an outage ends."""
 
-    def read_old_statement(head):
-        return replace(read_statement(head), epoch=None, removal_revision=None)
-
-    async def answer_without_list(*_):
+    async def poll_without_answer(*_):
         await asyncio.sleep(0.1)
 
-    async def refuse_download(*_):
-        raise UnavailableError("the test blocks the download")
+    with line.open_ready_station(scoring="local") as station, line.hold_merges():
+        monkeypatch.setattr(RemovedRowPoller, "poll_nodes", poll_without_answer)
+        line.remove_defect()
+        head = wait_until(line.read_head_with_removal)
+        station._components.removals.observe_head(head)
+        assert line.is_defect_refused(station)
+        assert station.inspect_part(line.good_part).outcome == "pass"
 
-    read_statement = components.read_statement
-    for module in (components, replica):
-        monkeypatch.setattr(module, "read_statement", read_old_statement)
-    monkeypatch.setattr(RemovedRowPoller, "poll_nodes", answer_without_list)
-    monkeypatch.setattr(unlisted_retractions, "_CHECK_SECONDS", 120)
-    monkeypatch.setattr(scoring_paths, "_CLUSTER_ATTEMPT_SECONDS", 120)
-    with line.open_ready_station(scoring=scoring) as station:
+
+@pytest.mark.parametrize("uses_gateway", [False, True])
+def test_a_pass_on_the_cluster_needs_the_removals_that_its_node_knows(
+    line, monkeypatch, uses_gateway
+):
+    async def fail_poll(*_):
+        is_blocked.set()
+        raise UnavailableError("the test blocks the poll")
+
+    async def refuse_frames(*_):
+        raise NodeUnreachableError("a proxy forwards no frames")
+
+    with line.open_ready_station(scoring="cluster") as station, line.hold_merges():
+        if uses_gateway:
+            monkeypatch.setattr(FanOut, "score_patches", refuse_frames)
+        monkeypatch.setattr(RemoteScorer, "get_removal_revision", lambda *_: 0)
         with monkeypatch.context() as patch:
-            patch.setattr(ClientSource, "fetch_blobs", refuse_download)
-            line.retract_contribution(line.receipt)
-            wait_until(lambda: station._components.paths.get_status().unlisted_version)
-            verdict = station.inspect_part(line.defect, timeout_seconds=120)
-            assert verdict.outcome == ("fail" if scoring == "auto" else "not_inspected")
-            assert station.inspect_part(line.good_part, timeout_seconds=120).outcome == "pass"
-            if scoring == "local":
-                patch.setattr(removal_tracker, "_UNLISTED_GRACE_SECONDS", 0.0)
-                line.publish_vectors(line.sample_patches(1))
-                line.retract_contribution(
-                    line.client.list_contributions(line.part_type)[-1].receipt
-                )
-                wait_until(lambda: "0.5.0" in (station.inspect_part(line.good_part).reason or ""))
-        wait_until(lambda: station.inspect_part(line.defect).outcome == "fail")
-        wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
+            is_blocked = threading.Event()
+            patch.setattr(RemovedRowPoller, "poll_nodes", fail_poll)
+            wait_until(is_blocked.is_set)
+            line.remove_defect()
+            wait_until(lambda: lacks_list(station.inspect_part(line.defect)))
+        wait_until(lambda: line.is_defect_refused(station))
+
+
+@pytest.mark.parametrize("fault", ["full disk", "corrupt file"])
+def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatch, fault):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    line, options = private_line, {"scoring": "local", "trust_stored_version": True}
+    with line.hold_merges():
+        with line.open_ready_station(**options) as station:
+            if fault == "full disk":
+                monkeypatch.setattr(removal_tracker, "write_state_file", fail_write)
+            line.remove_defect()
+            wait_until(lambda: line.is_defect_refused(station))
+            for index in range(line.cluster.node_count):
+                line.cluster.kill_node(index)
+        monkeypatch.undo()
+        if fault == "corrupt file":
+            path = station._components.directory / removal_tracker.REMOVED_ROWS_FILE_NAME
+            path.write_bytes(b"corrupt")
+        with line.open_station(**options) as station:
+            wait_until(lambda: lacks_list(station.inspect_part(line.defect)))
+            for index in range(line.cluster.node_count):
+                line.cluster.start_node(index)
+            wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
+            assert station.inspect_part(line.defect).outcome != "pass"
+
+
+def test_concurrent_removals_leave_no_gap_in_the_notices(line):
+    receipts = [
+        line.client.submit_contribution(
+            line.part_type, line.sample_patches(3), station_id="many", sequence=n, skip_review=True
+        )
+        for n in range(1, 10)
+    ]
+    line.client.wait_until_published(receipts[-1], 300)
+    records = line.client.list_contributions(line.part_type, station_id="many")
+    clients = [
+        Client([url], line.cluster.admin_token, ca_certificate=line.cluster.ca_certificate)
+        for url in line.cluster.endpoints[:3]
+    ]
+
+    def retract(index):
+        contribution_id = receipts[index].contribution_id
+        clients[index % 3].retract_contribution(line.part_type, contribution_id, reason="a test")
+
+    with line.hold_merges(), ThreadPoolExecutor(9) as executor:
+        list(executor.map(retract, range(9)))
+        head = wait_until(
+            lambda: (h := line.read_head_with_removal()) and len(h.removal_notices) == 9 and h
+        )
+    for client in clients:
+        client.close()
+    removals, first_id = HeadRemovals.from_head(head), records[0].first_vector_id
+    assert removals.start.revision == 0
+    assert removals.ranges.bounds.tolist() == [first_id, first_id + 27]
+
+
+@pytest.mark.parametrize("path", ["frames", "two rounds", "gateway"])
+def test_a_score_keeps_its_distance_and_marks_the_removed_rows(line, monkeypatch, path):
+    async def refuse_frames(*_):
+        raise NodeUnreachableError("a proxy forwards no frames")
+
+    def split_shards(_, route, version, channel):
+        return {(shard,): line.version for shard in range(route.part_type.shard_count)}
+
+    def list_marked(**options):
+        result = line.client.score_patches(line.part_type, line.defect, **options)
+        return np.flatnonzero(result.is_removed).tolist()
+
+    expected = line.client.score_patches(line.part_type, line.defect)
+    assert expected.distances[0] == 0 and list_marked(top_count=1) == []
+    if path == "two rounds":
+        monkeypatch.setattr(Replicas, "group_shards", split_shards)
+    elif path == "gateway":
+        monkeypatch.setattr(FanOut, "score_patches", refuse_frames)
+    with line.hold_merges():
+        line.remove_defect()
+        wait_until(lambda: list_marked() == [0, 1])
+        result = line.client.score_patches(line.part_type, line.defect)
+        np.testing.assert_array_equal(result.distances, expected.distances)
+        wait_until(lambda: 0 in list_marked(threshold=0.1))
+        wait_until(lambda: 0 in list_marked(top_count=1))
+        wait_until(lambda: list_marked(without_removed_rows=True) == [])
+    monkeypatch.undo()
+    wait_until(lambda: list_marked() == list_marked(top_count=1) == [])

@@ -45,23 +45,20 @@ class PartScore(msgspec.Struct, frozen=True):
     score: float | None = None  # the largest patch distance
     patch_index: int | None = None  # of that patch, within the part
     vector_id: int | None = None  # its nearest bank row
+    removed_count: int = 0  # of the patches that a retracted or withdrawn row covers
 
 
 def _summarize_part(part_index: int, result: ScoreResult) -> PartScore:
+    removed_count = int(np.count_nonzero(result.is_removed))
     if np.isnan(result.distances).all():
-        return PartScore(part_index)
+        return PartScore(part_index, removed_count=removed_count)
     index = int(np.nanargmax(result.distances))
     return PartScore(
-        part_index, float(result.distances[index]), index, int(result.vector_ids[index])
-    )
-
-
-def _join_results(results: Sequence[ScoreResult]) -> ScoreResult:
-    return ScoreResult(
-        results[0].version,
-        results[0].digest,
-        np.concatenate([result.distances for result in results]),
-        np.concatenate([result.vector_ids for result in results]),
+        part_index,
+        float(result.distances[index]),
+        index,
+        int(result.vector_ids[index]),
+        removed_count,
     )
 
 
@@ -197,14 +194,20 @@ def score_file(
                 version = result.version
                 chunks.append(result)
                 progress.advance(task, len(patches))
-            parts.append(_join_results(chunks).finalize(top_count))
+            parts.append(ScoreResult.concatenate(chunks).finalize(top_count))
 
-    result = _join_results(parts)
+    result = ScoreResult.concatenate(parts)
     scores = [_summarize_part(index, part) for index, part in enumerate(parts)]
     if output is not None:
         write_arrays({output: result.distances.reshape(array.shape[:-1])})
     if write_heat_maps is not None:
         write_heat_maps(parts)
+    if marked_count := sum(score.removed_count > 0 for score in scores):
+        print(
+            f"warning: the scores of {marked_count} parts may be too low, because "
+            f"version={version} covers some of their patches with retracted or withdrawn rows",
+            file=sys.stderr,
+        )
     with redirect_summary(output, heat_map):
         if as_json:
             print_json(
@@ -214,6 +217,7 @@ def score_file(
                     "parts": scores,
                     "distances": result.distances.tolist(),
                     "vector_ids": result.vector_ids.tolist(),
+                    "removed_patch_indices": np.flatnonzero(result.is_removed).tolist(),
                 }
             )
             return
@@ -225,6 +229,7 @@ def score_file(
                 "Farthest patch": lambda s: s.patch_index,
                 "Nearest vector": lambda s: s.vector_id,
                 "Version": lambda _: version,
-            },
+            }
+            | ({"Patches on removed rows": lambda s: s.removed_count} if marked_count else {}),
             scores,
         )

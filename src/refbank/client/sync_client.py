@@ -146,6 +146,9 @@ class Client:
     ) -> float | None:
         return self._async_client.get_confirmation_time(part_type, version, channel)
 
+    def get_removal_revision(self, part_type: str, epoch: str | None) -> int:
+        return self._async_client.get_removal_revision(part_type, epoch)
+
     @property
     def credential_id(self) -> str:
         return read_claims(self._token).credential_id

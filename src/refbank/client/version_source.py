@@ -23,7 +23,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.channels import ChannelName
-from refbank.protocol.confirmations import verify_confirmation
+from refbank.protocol.confirmations import get_confirmed_digest, verify_confirmation
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.failover import select_error
 from refbank.protocol.heads import InvalidHeadError, read_head_key, read_statement, verify_head
@@ -69,17 +69,26 @@ class _Answer(NamedTuple):
     head: HeadResponse
     answered_at: float  # at the earliest, by `read_uptime_seconds`
     age_seconds: float  # infinite if it is unknown or not proven
+    confirmed_digest: str | None  # of the version that has that age
+
+    @property
+    def is_current(self) -> bool:
+        """Whether a quorum has recently named its version, and not only a lower one."""
+        return self.age_seconds < _STALE_SECONDS and self.confirmed_digest == self.head.digest
 
 
-def _verify_age(token: str, nonce: str, head: HeadResponse, channel: ChannelName) -> float:
-    """A plant's node could withhold versions, and claim that its old head is current."""
+def _verify_age(
+    token: str, nonce: str, head: HeadResponse, channel: ChannelName
+) -> tuple[float, str | None]:
+    """Return the age and the confirmed digest. A plant's node could claim any head as current."""
     statement, confirmation = read_statement(head.signed), head.confirmation
     age_seconds = math.inf if head.age_seconds is None else head.age_seconds
     if confirmation and verify_confirmation(
         read_head_key(token), nonce, statement, confirmation, channel
     ):
-        return max(age_seconds, confirmation.age_seconds)
-    return math.inf
+        digest = get_confirmed_digest(confirmation, statement.get_pointer(channel))
+        return max(age_seconds, confirmation.age_seconds), digest
+    return math.inf, None
 
 
 class ClusterVersionSource:
@@ -206,8 +215,8 @@ class ClusterVersionSource:
             answered_at = min(sent_at + (0 if has_changed else wait_seconds), read_uptime_seconds())
             self._verify_head(url, public_key, head)
             self._check_release(url, head)
-            age_seconds = _verify_age(self._connection.token, nonce, head, self._channel)
-            return _Answer(url, head, answered_at, age_seconds)
+            confirmation = _verify_age(self._connection.token, nonce, head, self._channel)
+            return _Answer(url, head, answered_at, *confirmation)
         except ValueError as error:
             failure: RefbankError = InvalidHeadError(f"{url} sent an invalid head: {error}")
         except UnavailableError as error:
@@ -255,14 +264,15 @@ class ClusterVersionSource:
                         errors.append(error)
                     except RefbankError as error:
                         errors.append(error)
-                if any(answer.age_seconds < _STALE_SECONDS for answer in answers):
-                    errors.clear()
+                if any(answer.is_current for answer in answers):
                     break
                 if is_majority(len(refusals.keys() & self._endpoints), len(set(self._endpoints))):
                     raise next(error for url, error in refusals.items() if url in self._endpoints)
         finally:
             for task in tasks:
                 task.cancel()
+        if any(answer.age_seconds < _STALE_SECONDS for answer in answers):
+            errors.clear()
         if proof := next(filter(self._proves_replacement, errors), None):
             raise ForeignClusterError(str(proof))
         newest_version = max((answer.head.version for answer in answers), default=-1)
@@ -271,7 +281,11 @@ class ClusterVersionSource:
                 raise failure
         if not answers:
             raise select_error(errors)
-        return max(answers, key=lambda answer: (answer.head.version, -answer.age_seconds))
+        best = max(answers, key=lambda a: (a.is_current, a.head.version, -a.age_seconds))
+        for answer in answers:
+            if answer.head.version > best.head.version:  # The cluster has lost that version.
+                self._penalize_node(answer.url, _MAX_POLL_SECONDS)
+        return best
 
     async def _poll_head(self, known_version: int | None, wait_seconds: float) -> _Answer:
         url, *other_urls = self._list_urls()
@@ -309,7 +323,7 @@ class ClusterVersionSource:
         poll_seconds = _MAX_POLL_SECONDS * random.uniform(0.8, 1.0)
         probing = asyncio.create_task(self._probe_unreachable_nodes())
         try:
-            self.head_url, head, answered_at, age_seconds = await self._poll_head(
+            self.head_url, head, answered_at, age_seconds, confirmed_digest = await self._poll_head(
                 known_version, min(wait_seconds, poll_seconds, MAX_HEAD_WAIT_SECONDS)
             )
         finally:
@@ -323,6 +337,7 @@ class ClusterVersionSource:
             digest=head.digest,
             cluster=self._connection.cluster.identity,
             age_seconds=age_seconds if math.isfinite(age_seconds) else None,
+            confirmed_digest=confirmed_digest,
             answered_at=answered_at,
             signed=head.signed,
             retracted_version=statement.retracted_version,

@@ -16,6 +16,7 @@ from refbank.protocol.channels import ChannelName, VersionPointer, select_pointe
 from refbank.protocol.credentials import read_public_key
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.messages import PartType
+from refbank.protocol.removal_notices import RemovalNotice
 from refbank.protocol.signatures import SigningKey, verify_signature
 
 
@@ -43,6 +44,9 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     # Within one epoch, it rises with each acknowledged removal, merged or not; 0 before the first.
     # None whenever `epoch` is. See removed_rows.py.
     removal_revision: int | None = None
+    removal_notices: tuple[RemovalNotice, ...] = ()  # the last ones up to `removal_revision`
+    # Every node runs release 0.7.0, so a HeadConfirmation without `state` has been tampered with.
+    needs_confirmed_state: bool = False
     stable: VersionPointer | None = None  # None while that channel is the head
     protection_revision: int = 0  # as in ChannelState; 0 while `stable` moves with each commit
 

@@ -146,6 +146,8 @@ class Route(msgspec.Struct, frozen=True, kw_only=True):
     age_seconds: float | None = 0.0  # since a quorum last confirmed the version; None if none has
     stable: VersionPointer | None = None  # None while that channel is the head
     has_channels: bool = False  # No node runs release 0.5.0, which refuses a request's `channel`.
+    epoch: str | None = None  # as in HeadStatement; None from release 0.6.0
+    removal_revision: int = 0  # likewise
 
     def get_pointer(self, channel: ChannelName) -> VersionPointer:
         return select_pointer(VersionPointer(self.version, self.digest), self.stable, channel)

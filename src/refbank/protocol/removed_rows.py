@@ -8,14 +8,17 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Iterable
+from dataclasses import dataclass
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
 from refbank.protocol.heads import HeadStatement, SignedHead
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.messages import Text
+from refbank.protocol.removal_notices import unite_notices
 from refbank.protocol.replication import MAX_HEAD_WAIT_SECONDS, Source
 from refbank.protocol.signatures import SigningKey, verify_signature
 from refbank.protocol.signed_removals import SignedRemovals
@@ -49,19 +52,39 @@ class RemovalPosition(msgspec.Struct, frozen=True, kw_only=True):
         """Only positions of one lineage are comparable."""
         return self.cluster_id, self.part_type_id, self.epoch
 
-    def is_reached_by(self, other: RemovalPosition | None, version: int = 0) -> bool:
-        """Return whether each removal is in a list at `other`, or applied by `version`."""
+    def is_reached_by(self, other: RemovalPosition | None) -> bool:
+        """Return whether a list at `other` is at least as new."""
         if other is None or other.lineage != self.lineage:
-            return self.revision == 0 and version >= self.retracted_version
-        is_applied = max(other.retracted_version, version) >= self.retracted_version
-        return is_applied and other.revision >= self.revision
+            return self.revision == 0 and self.retracted_version == 0
+        return other.retracted_version >= self.retracted_version and other.revision >= self.revision
+
+
+@dataclass(frozen=True)
+class HeadRemovals:
+    """What a head says of removals: `ranges` has those after `start`, up to `position`."""
+
+    start: RemovalPosition
+    position: RemovalPosition
+    ranges: IdRanges
+
+    @classmethod
+    def from_head(cls, head: HeadStatement) -> HeadRemovals:
+        start = position = RemovalPosition.from_head(head)
+        for first in head.removal_notices[:1]:
+            start = msgspec.structs.replace(
+                position,
+                revision=first.previous_revision,
+                retracted_version=first.previous_retracted_version,
+            )
+        return cls(start, position, unite_notices(head.removal_notices))
 
 
 class RemovedRowsStatement(msgspec.Struct, frozen=True, kw_only=True):
     position: RemovalPosition
     digest: str  # of the whole list, as IdRanges
-    # From this version on, none holds a listed row. None while a removal awaits its merge.
+    # It and its descendants hold no listed row. None while a removal awaits its merge.
     clean_version: int | None
+    clean_digest: str | None = None  # of that version; None from a node of release 0.6.0
     # The `IdRanges.bounds` of the IDs that restores and recoveries have skipped. They are not in
     # the list, which its holders keep for good: a restore of a newer backup brings their rows back.
     skipped_bounds: tuple[int, ...] = ()

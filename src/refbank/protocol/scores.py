@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Annotated, Any
 
 import msgspec
@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.channels import ChannelName
+from refbank.protocol.id_ranges import Mask
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.npy import decode_array, encode_array
 from refbank.vectors import VectorIds, convert_to_array
@@ -20,8 +21,13 @@ from refbank.vectors import VectorIds, convert_to_array
 VERSION_HEADER = "Refbank-Version"
 DIGEST_HEADER = "Refbank-Digest"
 EPOCH_HEADER = "Refbank-Epoch"
+REMOVAL_REVISION_HEADER = "Refbank-Removal-Revision"
+REMOVED_COUNT_HEADER = "Refbank-Removed-Count"  # of the marked patches; absent if there are none
+# In a request: if any patch is marked, the response's records have the field `is_removed`.
+WITH_MARKS_HEADER = "Refbank-With-Marks"
 SHARD_SCORES_PATH = "/v1/shard-scores"
 PATCHES_PER_PART = 800  # the unit of load and latency estimates
+_MAX_MARK_BYTES = 2**15
 
 Version = Annotated[int, Meta(ge=1, le=2**63 - 1)]
 
@@ -91,10 +97,23 @@ class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     version: int = 0
     digest: str = ""
     epoch: str | None = None
+    removal_revision: int | None = None
+    marks: bytes = b""  # see encode_marks
     utilization: float = 0.0  # recent share of the node's scoring threads in use
     seconds: float = 0.0  # from the end of the request to this reply
     error: ErrorResponse | None = None
     is_shedding: bool = False  # see OverloadedError
+
+
+def encode_marks(marks: Mask | None) -> bytes:
+    """Pack the bits for a frame's header. The patches that do not fit count as marked."""
+    return b"" if marks is None else np.packbits(~marks)[:_MAX_MARK_BYTES].tobytes()
+
+
+def decode_marks(encoded: bytes, patch_count: int) -> Mask | None:
+    if not encoded:
+        return None
+    return ~np.unpackbits(np.frombuffer(encoded, np.uint8), count=patch_count).view(np.bool_)
 
 
 class ProbeReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -114,25 +133,91 @@ class ScoreResult:
     distances: NDArray[np.floating[Any]]  # float32; float64 between shards
     vector_ids: VectorIds
     epoch: str | None = None  # of the scoring node's catalog; see HeadStatement
+    removal_revision: int | None = None  # likewise; None before the first, and from release 0.6.0
+    marks: Mask | None = field(default=None, repr=False)  # None if no patch is marked
 
-    def encode_body(self) -> bytes:
-        records = np.empty(len(self.distances), [("distance", "<f4"), ("vector_id", "<i8")])
-        records["distance"], records["vector_id"] = self.distances, self.vector_ids
+    @property
+    def is_removed(self) -> Mask:
+        """For each patch, whether its result depends on a retracted or withdrawn row.
+
+        It is also set where that is unknown: for an omitted patch if the version may hold such
+        rows, and for all patches while the node lacks the rows of a removal.
+        """
+        return np.zeros(len(self.distances), np.bool_) if self.marks is None else self.marks
+
+    def add_marks(
+        self, marks: Mask | None, epoch: str | None, removal_revision: int | None
+    ) -> ScoreResult:
+        """Return it with the marks and the position of another node that took part in it."""
+        if marks is None or not marks.any():
+            marks = self.marks
+        elif self.marks is not None:
+            marks = marks | self.marks
+        if self.epoch is not None and (
+            epoch != self.epoch or (removal_revision or 0) < (self.removal_revision or 0)
+        ):
+            epoch, removal_revision = self.epoch, self.removal_revision
+        return ScoreResult(
+            self.version,
+            self.digest,
+            self.distances,
+            self.vector_ids,
+            epoch,
+            removal_revision,
+            marks,
+        )
+
+    @classmethod
+    def concatenate(cls, results: Sequence[ScoreResult]) -> ScoreResult:
+        """Join the results of consecutive patches on one version."""
+        if len(results) == 1:
+            return results[0]
+        joined = replace(
+            max(results, key=lambda result: result.removal_revision or 0),
+            distances=np.concatenate([result.distances for result in results]),
+            vector_ids=np.concatenate([result.vector_ids for result in results]),
+            marks=None,
+        )
+        return joined.add_marks(np.concatenate([r.is_removed for r in results]), None, None)
+
+    def encode_body(self, *, with_marks: bool = False) -> bytes:
+        columns = {
+            "distance": self.distances.astype("<f4", copy=False),
+            "vector_id": self.vector_ids.astype("<i8", copy=False),
+        }
+        if with_marks and self.marks is not None:
+            columns["is_removed"] = self.marks
+        records = np.empty(len(self.distances), [(k, v.dtype) for k, v in columns.items()])
+        for name, values in columns.items():
+            records[name] = values
         return b"".join(encode_array(records))
 
     def encode_headers(self) -> dict[str, str]:
-        headers = {VERSION_HEADER: str(self.version), DIGEST_HEADER: self.digest}
-        return headers if self.epoch is None else headers | {EPOCH_HEADER: self.epoch}
+        headers = {
+            VERSION_HEADER: self.version,
+            DIGEST_HEADER: self.digest,
+            EPOCH_HEADER: self.epoch,
+            REMOVAL_REVISION_HEADER: self.removal_revision or None,
+            REMOVED_COUNT_HEADER: None if self.marks is None else np.count_nonzero(self.marks),
+        }
+        return {name: str(value) for name, value in headers.items() if value is not None}
 
     @classmethod
     def decode(cls, headers: Mapping[str, str], body: bytes) -> ScoreResult:
-        records = decode_array(body)
+        records, marks = decode_array(body), None
+        if "is_removed" in (records.dtype.names or ()):
+            marks = records["is_removed"].copy()
+        elif REMOVED_COUNT_HEADER in headers:  # A node of release 0.6.0 has forwarded the request.
+            marks = np.ones(len(records), np.bool_)
+        revision = headers.get(REMOVAL_REVISION_HEADER)
         return cls(
             int(headers[VERSION_HEADER]),
             headers[DIGEST_HEADER],
             records["distance"].copy(),
             records["vector_id"].copy(),
             headers.get(EPOCH_HEADER),
+            None if revision is None else int(revision),
+            marks,
         )
 
     def finalize(self, top_count: int | None, threshold: float | None = None) -> ScoreResult:
@@ -144,4 +229,4 @@ class ScoreResult:
             distances[distances <= np.float64(threshold)] = np.nan
         if top_count is not None or threshold is not None:
             vector_ids = np.where(np.isnan(distances), -1, vector_ids)
-        return ScoreResult(self.version, self.digest, distances, vector_ids, self.epoch)
+        return replace(self, distances=distances, vector_ids=vector_ids)

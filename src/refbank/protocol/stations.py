@@ -66,6 +66,9 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     scoring_reason: _Reason | None = None
     loaded_version: _Version | None = None  # of its replica
     replica_stall: _Reason | None = None  # its cause
+    # Its guard has every removal up to this `RemovalPosition`. Release 0.6.0 reports none.
+    epoch: _Name | None = None
+    removal_revision: _Version | None = None
     is_closed: bool = False  # this is the session's last report
     threshold: Annotated[float, Meta(ge=0)] | None = None  # None without a calibration
     recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe

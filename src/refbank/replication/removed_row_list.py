@@ -3,12 +3,13 @@
 from __future__ import annotations
 
 import functools
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import msgspec
 
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.removed_rows import (
+    HeadRemovals,
     Lineage,
     RemovalPosition,
     RemovedRowsStatement,
@@ -16,11 +17,14 @@ from refbank.protocol.removed_rows import (
     read_rows_statement,
 )
 
+_MAX_LINEAGE_COUNT = 4  # A node that is cut off may answer for an earlier epoch.
+
 
 class StoredRemovedRows(msgspec.Struct, frozen=True, kw_only=True):
     signed: SignedRemovedRows | None
     signed_ranges: bytes
     other_ranges: bytes
+    positions: tuple[RemovalPosition, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -32,19 +36,23 @@ class RemovedRowList:
 
     signed: SignedRemovedRows | None = None  # the newest list
     signed_ranges: IdRanges = field(default_factory=IdRanges)
-    ranges: IdRanges = field(default_factory=IdRanges)  # the union of all lists
+    ranges: IdRanges = field(default_factory=IdRanges)  # the union of all lists and notices
+    # For each recent lineage, the position up to which `ranges` has every removal.
+    positions: tuple[RemovalPosition, ...] = ()
 
     @classmethod
     def decode(cls, stored: StoredRemovedRows) -> RemovedRowList:
         signed_ranges = IdRanges.decode(stored.signed_ranges)
         ranges = signed_ranges | IdRanges.decode(stored.other_ranges)
-        return cls(stored.signed, signed_ranges, ranges)
+        rows = cls(stored.signed, signed_ranges, ranges, stored.positions)
+        return rows._add_position(rows.position) if rows.position else rows
 
     def encode(self) -> StoredRemovedRows:
         return StoredRemovedRows(
             signed=self.signed,
             signed_ranges=self.signed_ranges.encode(),
             other_ranges=(self.ranges - self.signed_ranges).encode(),
+            positions=self.positions,
         )
 
     @functools.cached_property
@@ -55,19 +63,59 @@ class RemovedRowList:
     def position(self) -> RemovalPosition | None:
         return None if self.statement is None else self.statement.position
 
+    @property
+    def guarded_ranges(self) -> IdRanges:
+        """The rows that no pass may depend on."""
+        return self.ranges
+
+    def get_revision(self, lineage: Lineage) -> int | None:
+        """Return up to which revision of `lineage` it has every removal; None if it has no list."""
+        return next((own.revision for own in self.positions if own.lineage == lineage), None)
+
+    def has_removals(self, position: RemovalPosition, version: int = 0) -> bool:
+        """Return whether it has all rows of `version` that the removals up to `position` name.
+
+        A merge adds none: the version that publishes a contribution applies its removals. Without
+        any revision, only a restore or release 0.5.0 has recorded removals, which versions apply.
+        """
+        if (revision := self.get_revision(position.lineage)) is None:
+            return position.revision == 0 and version >= position.retracted_version
+        return revision >= position.revision
+
+    def _add_position(self, position: RemovalPosition) -> RemovedRowList:
+        revision = self.get_revision(position.lineage)
+        if revision is not None and revision >= position.revision:
+            return self
+        others = [own for own in self.positions if own.lineage != position.lineage]
+        return replace(self, positions=(*others, position)[-_MAX_LINEAGE_COUNT:])
+
+    def add_notices(self, removals: HeadRemovals) -> RemovedRowList:
+        """Return the union with the rows that a verified head names; itself if nothing is new."""
+        rows, bounds = self, removals.ranges.bounds
+        indices = self.ranges.bounds.searchsorted(bounds[::2], "right")
+        stop_indices = self.ranges.bounds.searchsorted(bounds[1::2], "left")
+        if not ((indices & 1 == 1) & (indices == stop_indices)).all():  # A union takes longer.
+            rows = replace(self, ranges=self.ranges | removals.ranges)
+        is_continued = removals.position.revision > 0 and self.has_removals(removals.start)
+        return rows._add_position(removals.position) if is_continued else rows
+
     @functools.cached_property
     def _has_lost_removals(self) -> bool:
-        """Whether `ranges` names rows that the cluster of the newest list has not removed."""
+        """Whether `ranges` names rows that the newest list lacks, as a lost or a later removal."""
         if self.statement is None or self.ranges is self.signed_ranges:
             return False
         return bool(self.ranges - self.signed_ranges - IdRanges(self.statement.skipped_bounds))
 
     def may_be_in_version(self, lineage: Lineage, version: int) -> bool:
-        """Return False if `version` of `lineage` is known to hold none of `ranges`."""
-        if (statement := self.statement) is None or not self.ranges:
+        """Return False if `version` holds no guarded row, provided that it is in the list's chain.
+
+        A number does not prove that: a cluster that has gone back in time issues numbers again.
+        """
+        if not self.guarded_ranges:
             return False
         return (
-            statement.clean_version is None
+            (statement := self.statement) is None
+            or statement.clean_version is None
             or version < statement.clean_version
             or statement.position.lineage != lineage
             or self._has_lost_removals
@@ -90,4 +138,6 @@ class RemovedRowList:
         if ranges.digest == self.ranges.digest:
             ranges = self.ranges  # Search views are cached by the identity of this object.
         is_equal = ranges.digest == signed_ranges.digest
-        return RemovedRowList(signed, ranges if is_equal else signed_ranges, ranges)
+        signed_ranges = ranges if is_equal else signed_ranges
+        rows = replace(self, signed=signed, signed_ranges=signed_ranges, ranges=ranges)
+        return rows._add_position(new)

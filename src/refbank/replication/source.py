@@ -20,13 +20,18 @@ class HeadNotice:
     version: int  # 0 before the first version
     digest: str  # of the manifest; empty before the first version
     cluster: ClusterIdentity | None
-    # Time since a quorum last confirmed this head to that node; None if it does not know.
+    # A quorum had `confirmed_digest` as its head this long ago; None if that is unknown.
     age_seconds: float | None
+    confirmed_digest: str | None = None  # `digest`, unless the node has a higher version
     # When `age_seconds` was measured at the earliest, by `read_uptime_seconds`.
     answered_at: float = field(default_factory=read_uptime_seconds)
     signed: SignedHead | None = None
     retracted_version: int | None = None  # as in HeadStatement
     layout_digest: str | None = None  # as in VersionPointer
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self.confirmed_digest == self.digest
 
 
 class BlobSource(Protocol):

@@ -187,7 +187,7 @@ class Node:
             placement,
             self.host,
             workers,
-            self.removed_rows.get_views,
+            self.removed_rows.get_guard_state,
         )
         self.head_feed = HeadFeed(self.coordinator)
         self.blob_sender = BlobSender(lambda: workers.get_utilization() > 0.001)

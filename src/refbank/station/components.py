@@ -157,6 +157,7 @@ class Components:
             self._responder = QueryResponder(self.audit, station_id, send_page)
             stack.callback(self._responder.close)
             self.reports = ReportSender(directory, self._send_report)
+            self.removals.request_report = self.reports.request_report
             self.calibrator = Calibrator(
                 directory, self.bank, options.max_threshold_increase, self.reports.request_report
             )
@@ -189,6 +190,7 @@ class Components:
                 outcomes=self.outcomes,
                 paths=self.paths,
                 reference_set=self.reference_set,
+                removals=self.removals,
                 reports=self.reports,
                 sync_monitor=self.sync_monitor,
                 synchronizer=self.synchronizer,

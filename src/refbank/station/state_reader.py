@@ -28,6 +28,7 @@ from refbank.station.floor import VersionFloor
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
+from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.reports import ReportSender, add_tallies, truncate_report
@@ -53,6 +54,7 @@ class StateReader:
     outcomes: OutcomeWindow
     paths: ScoringPaths
     reference_set: ReferenceSet
+    removals: RemovalTracker
     reports: ReportSender
     sync_monitor: SyncMonitor
     synchronizer: Synchronizer
@@ -82,6 +84,7 @@ class StateReader:
         defects.sort(key=lambda defect: defect.is_overridden)
         stall = self.paths.get_status().describe_stall(time.monotonic())
         unconfirmed_ids = list(self.reference_set.list_unconfirmed_batches())
+        epoch, removal_revision = self.removals.get_position()
         report = StationReport(
             session_id=session_id,
             previous_session_ids=self.reports.previous_session_ids,
@@ -95,6 +98,8 @@ class StateReader:
             scoring_reason=truncate_reason(choice.reason),
             loaded_version=self.paths.get_status().version or None,
             replica_stall=stall and truncate_reason(stall),
+            epoch=epoch,
+            removal_revision=removal_revision,
             is_closed=is_closed,
             threshold=None if threshold is None else threshold.calibration.threshold,
             recent_part_count=rates.part_count,

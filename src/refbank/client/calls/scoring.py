@@ -69,7 +69,8 @@ class ScoringCalls(BaseCalls):
         Nodes score `priority="live"` before `"background"`, the default above 4,096 patches.
         With `part_type_id`, a later part type of the same name raises NotFoundError.
         With `fail_fast`, the call does not wait for its timeout while no node is reachable.
-        `without_removed_rows` is for a Station's removal guard; see ScoreQuery.
+        The result's `is_removed` marks the patches that a retracted or withdrawn row covers, which
+        must not make a part pass. `without_removed_rows` searches without such rows.
         `own_floor` is a Station's (version, digest), on which it stays while `channel` is below it.
         The call starts again if a concurrent one returns a newer version. A background call raises
         UnavailableError after three attempts, so give a long one a `version` or its own client. A
@@ -159,6 +160,11 @@ class ScoringCalls(BaseCalls):
         """
         scorer = self._scorers.get(part_type)
         return scorer.get_confirmation_time(version, channel) if scorer else None
+
+    def get_removal_revision(self, part_type: str, epoch: str | None) -> int:
+        """Return the last removal in `epoch` that the source of `get_confirmation_time` knew."""
+        scorer = self._scorers.get(part_type)
+        return scorer.get_removal_revision(epoch) if scorer else 0
 
     async def wait_for_confirmation(self, part_type: str, timeout_seconds: float) -> None:
         """Wait for the update of `get_confirmation_time` that a score starts after a pause."""

@@ -20,6 +20,7 @@ from refbank.protocol.scores import (
     ScoreResult,
     ShardReply,
     ShardRequest,
+    decode_marks,
 )
 from refbank.protocol.transport import Transport, create_error, create_node_refusal
 from refbank.scoring.remote.replicas import Replicas, RouteSource, Shards
@@ -53,8 +54,15 @@ async def request_shard_scores(
             raise OverloadedError(reply.error.message, is_shedding=True)
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
+    marks = decode_marks(reply.marks, len(patches))
     result = ScoreResult(
-        reply.version, reply.digest, distances, vector_ids.view("<i8"), reply.epoch
+        reply.version,
+        reply.digest,
+        distances,
+        vector_ids.view("<i8"),
+        reply.epoch,
+        reply.removal_revision,
+        marks,
     )
     return result, reply
 
@@ -192,7 +200,7 @@ class FanOut:
             without_removed_rows=query.without_removed_rows,
         )
 
-        epochs: list[str | None] = [None]
+        replies: list[tuple[VectorIds, ScoreResult]] = []
 
         async def score_rows(
             shards: Shards, rows: VectorIds, upper_bounds: Distances | None, top_count: int | None
@@ -204,12 +212,17 @@ class FanOut:
             )
             if result.digest != manifest.digest:
                 raise UnavailableError(f"shards {shards} answered for digest {result.digest}")
-            epochs.append(result.epoch)
+            replies.append((rows, result))
             return result
 
         routing = await asyncio.to_thread(router.route_patches, patches)
         rounds = Rounds(list(groups), *routing, score_rows)
         await rounds.find_nearest(query)
-        return ScoreResult(
-            manifest.version, manifest.digest, rounds.distances, rounds.vector_ids, epochs[-1]
-        )
+        joined = ScoreResult(manifest.version, manifest.digest, rounds.distances, rounds.vector_ids)
+        for rows, result in reversed(replies):
+            marks = None
+            if result.marks is not None:  # A mark lapses if another shard has a nearer row.
+                marks, nearest_ids = np.zeros(len(patches), np.bool_), rounds.vector_ids[rows]
+                marks[rows] = result.marks & (result.vector_ids == nearest_ids)
+            joined = joined.add_marks(marks, result.epoch, result.removal_revision)
+        return joined

@@ -9,7 +9,6 @@ import random
 import time
 
 import msgspec
-import numpy as np
 
 from refbank.concurrency import cancel_tasks
 from refbank.errors import (
@@ -27,7 +26,7 @@ from refbank.protocol.messages import Route
 from refbank.protocol.node_health import PROBE_INTERVAL_SECONDS, Status
 from refbank.protocol.npy import encode_array
 from refbank.protocol.outages import OutageGuard
-from refbank.protocol.scores import PATCHES_PER_PART, ScoreQuery, ScoreResult
+from refbank.protocol.scores import PATCHES_PER_PART, WITH_MARKS_HEADER, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut, score_on_channel
 from refbank.system.clock import read_uptime_seconds
@@ -91,6 +90,11 @@ class RemoteScorer:
             return None
         seen_version = self._confirmed_stable_version if channel == "stable" else confirmation[0]
         return confirmation[1] if seen_version <= version else None
+
+    def get_removal_revision(self, epoch: str | None) -> int:
+        """Return that of the route behind `get_confirmation_time`. Any thread may call it."""
+        route = self._route if self._has_route() else None
+        return route.removal_revision if route and route.epoch == epoch else 0
 
     def raise_floor(
         self, version: int, digest: str, channel: ChannelName = "latest", *, is_stored: bool = False
@@ -289,7 +293,7 @@ class RemoteScorer:
                 "POST",
                 format_path(self._part_type, "scores"),
                 is_live_part=options.priority == "live",
-                headers=options.encode_headers(),
+                headers=options.encode_headers() | {WITH_MARKS_HEADER: "1"},
                 query=parameters,
                 chunks=chunks,
             )
@@ -400,8 +404,4 @@ class RemoteScorer:
             or version <= self.get_route().get_pointer(query.channel).version
         )
         self.raise_floor(version, digest, query.channel if is_channel_version else "latest")
-        distances = np.concatenate([result.distances for result in results])
-        vector_ids = np.concatenate([result.vector_ids for result in results])
-        return ScoreResult(version, digest, distances, vector_ids, results[0].epoch).finalize(
-            query.top_count, query.reported_threshold
-        )
+        return ScoreResult.concatenate(results).finalize(query.top_count, query.reported_threshold)

@@ -11,12 +11,19 @@ from refbank.protocol.call_options import PRIORITY_HEADER, TIMEOUT_HEADER
 from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE
 from refbank.protocol.messages import Member
 from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER
+from refbank.protocol.scores import WITH_MARKS_HEADER
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.server.api.console import read_token
 from refbank.server.node import Node
 
 FORWARDED_HEADER = "Refbank-Forwarded"
-_COPIED_HEADERS = (PRIORITY_HEADER, TIMEOUT_HEADER, BATCH_IDS_HEADER, WAS_HELD_HEADER)
+_COPIED_HEADERS = (
+    PRIORITY_HEADER,
+    TIMEOUT_HEADER,
+    BATCH_IDS_HEADER,
+    WAS_HELD_HEADER,
+    WITH_MARKS_HEADER,
+)
 _TIMEOUT_SECONDS = 600.0
 
 

@@ -13,7 +13,7 @@ from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import Extension
 from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
-from refbank.protocol.scores import ScoreQuery, convert_excluded_ids
+from refbank.protocol.scores import WITH_MARKS_HEADER, ScoreQuery, convert_excluded_ids
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.pacing import Deadline
 from refbank.server.api.requests import (
@@ -87,9 +87,9 @@ class ScoreApi:
                 result = await self._scoring.score_old_version(*arguments)
         result = result.finalize(query.top_count, query.reported_threshold)
         if not is_json:
-            headers = result.encode_headers()
+            encoded = result.encode_body(with_marks=WITH_MARKS_HEADER in request.headers)
             return web.Response(
-                body=result.encode_body(), headers=headers, content_type=BINARY_TYPE
+                body=encoded, headers=result.encode_headers(), content_type=BINARY_TYPE
             )
         response = create_json_response(
             {
@@ -97,6 +97,7 @@ class ScoreApi:
                 "digest": result.digest,
                 "distances": result.distances.tolist(),
                 "vector_ids": result.vector_ids.tolist(),
+                "removed_patch_indices": np.flatnonzero(result.is_removed).tolist(),
             }
         )
         response.headers.update(result.encode_headers())

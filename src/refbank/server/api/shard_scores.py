@@ -34,6 +34,7 @@ from refbank.protocol.scores import (
     ScoreResult,
     ShardReply,
     ShardRequest,
+    encode_marks,
 )
 from refbank.server.api.body_memory import Reservation
 from refbank.server.api.frame_connections import FrameConnection
@@ -210,6 +211,8 @@ class _Session(FrameConnection):
             version=outcome.version,
             digest=outcome.digest,
             epoch=outcome.epoch,
+            removal_revision=outcome.removal_revision or None,
+            marks=encode_marks(outcome.marks),
             utilization=self.workers.get_utilization(is_ordinary=True),
             seconds=seconds,
         )

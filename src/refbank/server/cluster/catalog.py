@@ -28,6 +28,7 @@ from refbank.protocol.identity import ClusterIdentity, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
 from refbank.protocol.moves import Move
 from refbank.protocol.part_type_ids import is_access_ended, is_issued_for_unknown
+from refbank.protocol.removal_notices import RemovalNotice, decode_notices
 from refbank.protocol.signatures import SigningKey
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_file import CatalogFile
@@ -303,6 +304,10 @@ class Catalog:
         marker = self._records.get(keys.REMOVAL_MARKERS + name)
         return marker.revision if marker else 0
 
+    def get_removal_notices(self, name: str) -> tuple[RemovalNotice, ...]:
+        marker = self._records.get(keys.REMOVAL_MARKERS + name)
+        return decode_notices(marker.value, self.epoch) if marker else ()
+
     def get_separate_stable(self, name: str) -> VersionPointer | None:
         """Return None while `stable` is the head."""
         state, head = self.channels.get(name), self.heads.get(name)
@@ -433,6 +438,8 @@ class Catalog:
             epoch=self.epoch,
             earlier_epochs=self._epoch_lineage[:-1],
             removal_revision=(marker.revision if marker else 0) if is_upgraded else None,
+            removal_notices=self.get_removal_notices(part_type.name),
+            needs_confirmed_state=self.feature_level >= FEATURE_LEVEL_0_7,
             stable=self.get_separate_stable(part_type.name),
             protection_revision=channel.signed_revision if channel else 0,
         )

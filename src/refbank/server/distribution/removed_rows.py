@@ -19,6 +19,7 @@ from refbank.protocol.heads import SignedHead, read_statement, sign_head
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.removed_rows import (
+    HeadRemovals,
     RemovalPosition,
     RemovedRowsQuery,
     RemovedRowsResponse,
@@ -34,6 +35,7 @@ from refbank.server.archive.archives import Archives
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
 from refbank.server.concurrency import Signal, SingleFlight, log_failure
+from refbank.server.distribution.removal_marks import GuardState
 from refbank.server.distribution.removed_rows_offer import RemovedRowsOffer
 from refbank.server.distribution.removed_rows_reader import read_removed_rows
 from refbank.server.keyring import Keyring
@@ -54,21 +56,31 @@ class _Subscription:
         self.name, self.part_type_id, self.poller = part_type.name, part_type.part_type_id, poller
         self.views, self.changed = GuardedViews(), Signal()
         self.head: SignedHead | None = None
-        self.head_position: RemovalPosition | None = None
+        self.head_removals: HeadRemovals | None = None
         self.offer = self.saved_offer = RemovedRowsOffer(RemovedRowList())
         # A stored list may lack a current key's signature, so each process fetches one.
         self.is_loaded = self.has_fetched = False
         self._lock, self._loop = threading.Lock(), asyncio.get_running_loop()
 
     @property
+    def head_position(self) -> RemovalPosition | None:
+        return None if self.head_removals is None else self.head_removals.position
+
+    @property
     def has_head_list(self) -> bool:
         required = self.head_position
-        return required is None or required.is_reached_by(self.offer.rows.position)
+        return (
+            required is None
+            or required.epoch is None
+            or required.is_reached_by(self.offer.rows.position)
+        )
 
     @property
     def needs_fetch(self) -> bool:
         head, own = self.head_position, self.offer.rows.position
-        if head is None or (own is None and not head.revision and not head.retracted_version):
+        if head is None or head.epoch is None:
+            return False
+        if own is None and not head.revision and not head.retracted_version:
             return False
         is_current = own is not None and own.lineage == head.lineage and self.has_fetched
         return not (is_current and self.has_head_list)
@@ -78,6 +90,11 @@ class _Subscription:
             self._set_offer(self.offer.add_list(signed, ranges))
             self.has_fetched = True
 
+    def add_notices(self, removals: HeadRemovals) -> None:
+        with self._lock:
+            if (offer := self.offer.add_notices(removals)) is not self.offer:
+                self._set_offer(offer)
+
     def load_list(self, path: Path, cluster_ids: set[str | None]) -> None:
         """`cluster_ids` are those whose vector IDs are valid here."""
         if (content := read_checked_file(path)) is not None:
@@ -86,10 +103,12 @@ class _Subscription:
                 is_valid = rows.position is not None and rows.position.cluster_id in cluster_ids
                 if is_valid and self.offer.rows.signed is None:  # A fetch may have finished first.
                     self.saved_offer = RemovedRowsOffer(rows)
-                    self._set_offer(self.saved_offer)
+                    removals = self.head_removals
+                    offer = self.saved_offer.add_notices(removals) if removals else self.saved_offer
+                    self._set_offer(offer)
 
     def _set_offer(self, offer: RemovedRowsOffer) -> None:
-        self.views.set_removed_ids(offer.rows.ranges)
+        self.views.set_removed_ids(offer.rows.guarded_ranges)
         self.offer = offer
         self._loop.call_soon_threadsafe(self.changed.notify)
 
@@ -120,10 +139,11 @@ class RemovedRowsFeed:
         self._changes, self._has_quorum = self._catalog.watch_part_types(), False
         self._names_by_id: dict[str, str] = {}  # the catalog's, as of the last update
 
-    def get_views(self, part_type: PartType) -> GuardedViews:
+    def get_guard_state(self, part_type: PartType) -> GuardState:
         """Any thread may call it."""
-        subscription = self._subscriptions.get(part_type.part_type_id)
-        return GuardedViews() if subscription is None else subscription.views
+        if (subscription := self._subscriptions.get(part_type.part_type_id)) is None:
+            return GuardState(RemovedRowList(), None, GuardedViews())
+        return GuardState(subscription.offer.rows, subscription.head_removals, subscription.views)
 
     def _list_storage_nodes(self, name: str) -> list[Member]:
         return self._peers.list_admitted(
@@ -144,10 +164,19 @@ class RemovedRowsFeed:
             self._subscriptions[part_type.part_type_id] = subscription
         head = self._catalog.get_signed_head(part_type.name)
         if head is not None and head != subscription.head:
-            position = RemovalPosition.from_head(read_statement(head))
-            if position.epoch is not None:
-                subscription.head, subscription.head_position = head, position
+            removals = HeadRemovals.from_head(read_statement(head))
+            is_new, subscription.head_removals = (
+                removals.position != subscription.head_position,
+                removals,
+            )
+            if removals.position.epoch is not None:
+                subscription.head = head
                 subscription.changed.notify()
+            if is_new and removals.ranges:
+                self._tasks.start_task(
+                    f"adding the removal notices of {removals.position}",
+                    functools.partial(asyncio.to_thread, subscription.add_notices, removals),
+                )
         if subscription.needs_fetch:
             self._tasks.start_task(
                 f"following the removed rows of {part_type.part_type_id}",
@@ -253,8 +282,9 @@ class RemovedRowsFeed:
             delay_seconds = min(2 * delay_seconds, _MAX_RETRY_SECONDS)
 
     def _compute_cursor(self, subscription: _Subscription, offer: RemovedRowsOffer) -> str:
-        lineage = subscription.head_position and subscription.head_position.lineage
-        state = offer.rows.signed, lineage, self._catalog.members_revision
+        position = subscription.head_position
+        revision = position and (position.lineage, position.revision)
+        state = offer.rows.signed, revision, self._catalog.members_revision
         return blake3(msgspec.msgpack.encode(state)).hexdigest(8)
 
     async def wait_for_list(

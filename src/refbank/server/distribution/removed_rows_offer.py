@@ -6,7 +6,7 @@ import functools
 from collections.abc import Mapping
 
 from refbank.protocol.id_ranges import IdRanges
-from refbank.protocol.removed_rows import SignedRemovedRows
+from refbank.protocol.removed_rows import HeadRemovals, SignedRemovedRows
 from refbank.replication.removed_row_list import RemovedRowList
 
 _MAX_DELTA_COUNT = 64  # A caller with an older list gets the whole one.
@@ -29,6 +29,10 @@ class RemovedRowsOffer:
         elif old and old.digest != new.digest:
             changes = dict([*changes.items(), (old.digest, new - old)][-_MAX_DELTA_COUNT:])
         return RemovedRowsOffer(rows, changes)
+
+    def add_notices(self, removals: HeadRemovals) -> RemovedRowsOffer:
+        rows = self.rows.add_notices(removals)
+        return self if rows is self.rows else RemovedRowsOffer(rows, self._changes)
 
     def encode_ranges(self, known_digest: str | None) -> tuple[bytes, bool]:
         """Return what a caller with the list `known_digest` needs, and whether that is a delta."""

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from collections.abc import Sequence
-
 import msgspec
 import numpy as np
 
@@ -21,15 +19,14 @@ from refbank.replication.removed_row_list import RemovedRowList
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch_lineage, decode_head, decode_identity
+from refbank.server.ledger.removed_ids import (
+    convert_to_ranges,
+    list_removed_ids,
+    list_withdrawn_ids,
+)
 from refbank.server.ledger.tail import Tail, get_entry_time
 
 _MAX_UNPUBLISHED_BYTES = 2**15  # Every station gets them with each change of the list.
-
-
-def _convert_to_ranges(table: ContributionTable) -> IdRanges:
-    return IdRanges.from_ranges(
-        table["first_vector_id"], table["first_vector_id"] + table["row_count"]
-    )
 
 
 def _list_skipped_ids(table: ContributionTable) -> IdRanges:
@@ -39,19 +36,7 @@ def _list_skipped_ids(table: ContributionTable) -> IdRanges:
 
 def _list_retracted_ids(history: History) -> IdRanges:
     table = history.get_table()
-    return _convert_to_ranges(table[table["retracted_version"] > 0])
-
-
-def _list_withdrawn_ids(history: History, withdrawals: Sequence[Withdrawal]) -> IdRanges:
-    """Omit the contributions that no version lists: their merge applies their removals."""
-    ids = [np.empty(0, np.int64)]
-    indices = history.find_indices([item.contribution_id for item in withdrawals])
-    table = history.get_table()
-    for index, item in zip(indices, withdrawals, strict=True):
-        if index >= 0:
-            rows = np.array(item.row_indices, np.int64)
-            ids.append(table["first_vector_id"][index] + rows[rows < table["row_count"][index]])
-    return IdRanges.from_ids(np.concatenate(ids))
+    return convert_to_ranges(table[table["retracted_version"] > 0])
 
 
 def _list_merged_ids(store: PartTypeStore, after_version: int) -> IdRanges:
@@ -60,7 +45,7 @@ def _list_merged_ids(store: PartTypeStore, after_version: int) -> IdRanges:
     for version in history.list_removal_versions(after_version, history.retracted_version):
         for item in history.list_versions(version - 1, version):
             withdrawals += read_ledger_chunk(store.blobs, item.ledger).withdrawals
-    return _list_retracted_ids(history) | _list_withdrawn_ids(history, withdrawals)
+    return _list_retracted_ids(history) | list_withdrawn_ids(history, withdrawals)
 
 
 def _sign_unpublished(
@@ -115,8 +100,7 @@ async def read_removed_rows(
 
     def resolve_removals() -> tuple[RemovedRowsStatement, IdRanges]:
         discard_count, tail = history.discard_count, Tail.decode(snapshot.records, name)
-        unmerged = _convert_to_ranges(history.find_rows(list(tail.retracted_ids)))
-        unmerged |= _list_withdrawn_ids(history, tail.withdrawals)
+        unmerged = list_removed_ids(history, tail.retractions, tail.withdrawals)
         ranges = base | _list_merged_ids(archive.store, after_version) | unmerged
         skipped = _list_skipped_ids(history.get_table())
         has_head = head is None or history.get_manifest_digest(head.version) == head.digest
@@ -128,6 +112,7 @@ async def read_removed_rows(
             position=position,
             digest=ranges.digest,
             clean_version=clean_version,
+            clean_digest=history.get_manifest_digest(clean_version) if clean_version else None,
             skipped_bounds=tuple(skipped.bounds.tolist()),
             unpublished=_sign_unpublished(key, cluster, archive.part_type_id, tail),
         )

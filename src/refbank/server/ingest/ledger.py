@@ -7,14 +7,18 @@ commit, an approval or a rejection therefore repeats the decision, instead of be
 from __future__ import annotations
 
 import asyncio
+import functools
 import time
 from collections.abc import Mapping, Sequence
+from weakref import WeakKeyDictionary
 
 from refbank.errors import NotFoundError, OverloadedError, UnavailableError
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.ledger import ContributionRecord
+from refbank.protocol.removal_notices import RemovalNotice, decode_notices, encode_notices
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_head
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7, decode_head
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
@@ -24,6 +28,9 @@ from refbank.server.ledger.tail import ENTRY_DECODER
 from refbank.storage.metadata import TransactionResult
 
 _HOLD_WAIT_SECONDS = 15.0
+
+# Without them, N concurrent removals on one node would take N * N transactions.
+_marker_locks = WeakKeyDictionary[Archive, asyncio.Lock]()
 
 
 class Ledger:
@@ -54,14 +61,20 @@ class Ledger:
         overwrites: Mapping[str, bytes] | None = None,
         *,
         needs_version: bool = True,
+        removed_ids: IdRanges | None = None,
     ) -> bool:
-        """Write the absent keys `puts` if the head and `checked_keys` are as in `snapshot`."""
+        """Write the absent keys `puts` if the head and `checked_keys` are as in `snapshot`.
+
+        With `removed_ids`, the signed head names a new removal position and those IDs.
+        """
         conditions = dict.fromkeys([*puts, self._lock_key, self._rollback_key], 0)
         conditions |= snapshot.get_revisions([self._head_key, *checked_keys])
         puts = {**puts, **(overwrites or {})}
         if needs_version:
             puts[keys.PENDING + self._name] = b"1"
-        if any(key.startswith(keys.CATALOG) for key in puts):
+        if removed_ids is not None:
+            result = await self._write_with_notice(snapshot, conditions, puts, deletes, removed_ids)
+        elif any(key.startswith(keys.CATALOG) for key in puts):
             result = await self._coordinator.write_catalog(
                 conditions, puts, deletes, reads=[self._lock_key]
             )
@@ -79,6 +92,32 @@ class Ledger:
                 )
             await self._wait_until_unlocked(snapshot)
         return result.succeeded
+
+    async def _write_with_notice(
+        self,
+        snapshot: LedgerSnapshot,
+        conditions: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        deletes: Sequence[str],
+        removed_ids: IdRanges,
+    ) -> TransactionResult:
+        """Also write the removal marker. A concurrent removal repeats only this transaction."""
+        catalog, key = self._coordinator.catalog, keys.REMOVAL_MARKERS + self._name
+        write = functools.partial(self._coordinator.write_catalog, reads=[self._lock_key])
+        if catalog.feature_level < FEATURE_LEVEL_0_7:
+            return await write(conditions, {**puts, key: b"1"}, deletes)
+        head, ranges = decode_head(snapshot.records, self._name), removed_ids.encode()
+        async with _marker_locks.setdefault(self._archive, asyncio.Lock()):
+            revision = catalog.get_removal_revision(self._name)
+            notices = catalog.get_removal_notices(self._name)
+            while True:
+                notice = RemovalNotice(revision, (head and head.retracted_version) or 0, ranges)
+                marker = encode_notices([*notices, notice], catalog.epoch)
+                result = await write({**conditions, key: revision}, {**puts, key: marker}, deletes)
+                if result.succeeded or result.get_revision(key) == revision:
+                    return result
+                revision, record = result.get_revision(key), result.records.get(key)
+                notices = decode_notices(record.value, catalog.epoch) if record else ()
 
     async def _wait_until_unlocked(self, snapshot: LedgerSnapshot) -> None:
         head = decode_head(snapshot.records, self._name)

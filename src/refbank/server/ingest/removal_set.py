@@ -24,6 +24,7 @@ from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.ingest.ledger import Ledger
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
+from refbank.server.ledger.removed_ids import list_removed_ids
 from refbank.server.ledger.side_tables import encode_side_table_record, uses_side_tables
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 from refbank.server.ledger.tail import MAX_IDLE_TAIL_BYTES, encode_entries
@@ -70,8 +71,14 @@ class RemovalSet(Ledger):
         is_large = sum(map(len, [*values, *puts.values()])) > MAX_IDLE_TAIL_BYTES
         overwrites = {**(overwrites or {}), **_encode_decision(name, removals)}
         overwrites[keys.format_removal_revision_key(name)] = b"1"
+        removed_ids = None
         if removes_rows:
-            overwrites[keys.REMOVAL_MARKERS + name] = b"1"
+            removed_ids = await self._read_locally(
+                list_removed_ids,
+                self._history,
+                select_retractions(removals),
+                select_withdrawals(removals),
+            )
             if (time_key := keys.format_removal_time_key(name)) not in snapshot.records:
                 overwrites[time_key] = b"%r" % time.time()
         if not await self.append_to_tail(
@@ -81,6 +88,7 @@ class RemovalSet(Ledger):
             deletes,
             overwrites,
             needs_version=removes_rows or is_large,
+            removed_ids=removed_ids,
         ):
             return False
         for item in removals:

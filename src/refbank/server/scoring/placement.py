@@ -256,6 +256,8 @@ class Placement:
             age_seconds=None if is_rolled_back else self._catalog.get_age_seconds(),
             stable=self._catalog.get_separate_stable(name),
             has_channels=self._catalog.feature_level >= FEATURE_LEVEL_0_6,
+            epoch=self._catalog.epoch,
+            removal_revision=self._catalog.get_removal_revision(name),
         )
 
     async def stage_version(self, draft: Manifest) -> None:

@@ -22,10 +22,10 @@ from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
 from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
-from refbank.scoring.guarded_views import GuardedViews
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.scorer import BankScorer, check_extractor
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.distribution.removal_marks import GuardState
 from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.dispatchers import Dispatchers
 from refbank.server.scoring.host import ShardHost
@@ -95,9 +95,9 @@ class ScoringService:
         placement: Placement,
         host: ShardHost,
         workers: ScoringWorkers,
-        get_views: Callable[[PartType], GuardedViews],
+        get_guard_state: Callable[[PartType], GuardState],
     ) -> None:
-        self._get_views = get_views
+        self._get_guard_state = get_guard_state
         self._coordinator, self._transport, self._host = coordinator, transport, host
         self.placement, self.workers = placement, workers
         self.dispatchers = Dispatchers(workers.thread_count, workers.record_inflow)
@@ -191,7 +191,7 @@ class ScoringService:
             raise NotFoundError(
                 f"version={manifest.version} of part_type={name!r} is an empty bank"
             )
-        is_live = options.priority == "live"
+        is_live, guard = options.priority == "live", self._get_guard_state(part_type)
         # A part whose shards span nodes has a share on each, and then a round with bounds.
         part_count = (
             len(shards) / part_type.shard_count if is_live and upper_bounds is None else 0.0
@@ -208,7 +208,8 @@ class ScoringService:
             seconds = compute_demand_seconds(job, self.workers.thread_count)
             self.statistics.record_request(name, caller, part_count, seconds, latency_seconds)
             epoch = self._coordinator.catalog.epoch
-            deliver_result(job, ScoreResult(manifest.version, manifest.digest, *outcome, epoch))
+            result = ScoreResult(manifest.version, manifest.digest, *outcome, epoch)
+            deliver_result(job, guard.mark_result(result, query))
 
         return SearchJob(
             account_key=(caller.credential_id, options.priority),
@@ -217,7 +218,7 @@ class ScoringService:
             patches=patches,
             upper_bounds=upper_bounds,
             excluded_ids=excluded_ids,
-            views=self._get_views(part_type) if query.without_removed_rows else None,
+            views=guard.views if query.without_removed_rows else None,
             top_count=query.top_count,
             sufficient_distance=query.sufficient_distance,
             deadline=math.inf if options.deadline is None else options.deadline,
@@ -294,11 +295,14 @@ class ScoringService:
     ) -> ScoreResult:
         """Search every shard of one version."""
         scorer = await self._select_scorer(part_type, query)
+        guard = self._get_guard_state(part_type)
         try:
             async with asyncio.timeout(_GATEWAY_TIMEOUT_SECONDS):
-                return await scorer.score_patches(patches, query, excluded_ids, options)
+                result = await scorer.score_patches(patches, query, excluded_ids, options)
         except TimeoutError:
             raise UnavailableError(f"no replica of part_type={part_type.name!r} answered") from None
+        # A replica may know less than this node.
+        return guard.mark_result(result, query) if isinstance(scorer, FanOut) else result
 
     async def score_old_version(
         self,

@@ -32,7 +32,6 @@ from refbank.station.inspection.removal_guard import check_removed_rows
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.inspection.search_modes import SearchMode, score_part
-from refbank.station.inspection.unlisted_retractions import check_unlisted_retraction
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.replica.status import ScoringPath
 from refbank.station.results import Verdict
@@ -78,7 +77,6 @@ class Inspector:
         options, client = CallOptions("live", time.monotonic() + timeout_seconds), self.bank.client
         try:
             self.opening_check.require_completion(timeout_seconds)
-            self.paths.wait_for_unlisted_retraction((options.timeout_seconds or 0.0) / 2)
             try:
                 return self.paths.run_on_paths(judge_on_path, options)
             except UnavailableError:
@@ -95,20 +93,24 @@ class Inspector:
     def _guard_pass(
         self,
         verdict: Verdict,
+        result: ScoreResult,
         path: ScoringPath,
         bank: PartTypeClient,
         part: NDArray[Any],
         options: CallOptions,
     ) -> Verdict:
         """Refuse a pass that depends on a removed row, or may do so."""
-        version = verdict.version
-        assert version is not None
+        version, removals = result.version, self.removals
+        position = removals.observe_result(result) if path == "cluster" else None
         wait_seconds = (options.timeout_seconds or 0.0) / 2
-        if reason := self.removals.describe_missing_list(version, wait_seconds):
+        if reason := removals.describe_missing_list(version, wait_seconds, position):
             return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
-        if (removed_ids := self.removals.get_removed_ids(version)) is None:
-            return check_unlisted_retraction(verdict, part, bank, self.paths, options)
-        may_hold = functools.partial(self.paths.may_hold_removed_rows, path, version)
+        if not (removed_ids := removals.get_guarded_ids()):
+            return verdict
+        if path == "local":
+            may_hold = functools.partial(self.paths.may_hold_removed_rows, version)
+        else:
+            may_hold = functools.partial(removals.may_hold_removed_rows, version, result.digest)
         return check_removed_rows(verdict, part, removed_ids, bank, options, may_hold)
 
     def _judge_part(
@@ -157,7 +159,7 @@ class Inspector:
             )
         if verdict.outcome == "pass":
             # The guard is first, because the poll that it waits for can reveal a recovery.
-            verdict = self._guard_pass(verdict, path, bank, part, options)
+            verdict = self._guard_pass(verdict, result, path, bank, part, options)
             if divergence := self.heads.describe_divergence(
                 result, path == "local", options.timeout_seconds or 0.0
             ):
@@ -227,6 +229,7 @@ class Inspector:
                 bank.score_background_patches(
                     np.zeros((1, manifest.dimension), np.float32), manifest.version
                 )
+                scorer.holds_removed_rows(manifest.version)
                 if (threshold := self.calibrator.threshold) is not None:
                     value = threshold.compute_value(bank, manifest.version, "background")
                     version = manifest.version, manifest.digest

@@ -60,9 +60,10 @@ def check_removed_rows(
     A patch needs another search if its nearest row is removed, or was omitted from the verdict.
     """
     assert verdict.vector_ids is not None
-    is_unproven = (verdict.vector_ids < 0) | removed_ids.contains_ids(verdict.vector_ids)
+    is_removed = removed_ids.contains_ids(verdict.vector_ids)
+    is_unproven = is_removed | (verdict.vector_ids < 0)
     try:
-        if not is_unproven.any() or not may_hold_removed_rows():
+        if not is_unproven.any() or not (is_removed.any() or may_hold_removed_rows()):
             return verdict
         patches = reshape_to_rows(part, name="patches")
         patches = patches if is_unproven.all() else patches[is_unproven]

@@ -1,4 +1,7 @@
-"""Keeps a station's durable list of removed rows current, whichever path scores its parts."""
+"""Keeps a station's durable list of removed rows current, whichever path scores its parts.
+
+No part passes while the list lacks a removal that a head or the part's scoring node has named.
+"""
 
 from __future__ import annotations
 
@@ -15,20 +18,24 @@ from pathlib import Path
 import msgspec
 
 from refbank.client.async_client import AsyncClient
-from refbank.errors import OverloadedError, RefbankError, UnavailableError
+from refbank.errors import RefbankError
 from refbank.protocol.heads import HeadStatement
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import ClusterIdentity, classify_cluster, get_cluster_id
-from refbank.protocol.removed_rows import Lineage, RemovalPosition, SignedRemovedRows
+from refbank.protocol.removed_rows import HeadRemovals, Lineage, RemovalPosition, SignedRemovedRows
+from refbank.protocol.scores import ScoreResult
 from refbank.protocol.signed_removals import SignedRemovals
 from refbank.replication.removed_row_list import RemovedRowList, StoredRemovedRows
 from refbank.replication.removed_row_poller import RemovedRowPoller, RemovedRowsAnswer
 from refbank.scoring.guarded_views import GuardedViews
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.inspection.clean_versions import CleanVersionProofs
+from refbank.station.inspection.position_marker import read_position_marker, write_position_marker
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
 from refbank.thread_pool import ThreadPool
+from refbank.timers import scale_timer
 
 REMOVED_ROWS_FILE_NAME = "removed-rows-1"  # 1 is the format version
 # The guard must apply within 5 s, also if the polled node hangs, which only an unanswered poll
@@ -36,14 +43,9 @@ REMOVED_ROWS_FILE_NAME = "removed-rows-1"  # 1 is the format version
 _POLL_SECONDS = 2.0
 _MIN_POLL_INTERVAL_SECONDS = 0.25  # Removals in quick succession share a response.
 _RETRY_SECONDS = 1.0
-# A head may arrive a moment before its list. Parts pass meanwhile, and then wait for the list.
-_GRACE_SECONDS, _WAIT_SECONDS = 1.0, 5.0
-# No list arrives in an outage, or while the cluster has a node of release 0.5.0; for the latter,
-# see unlisted_retractions.py. Parts then pass for this long after a head has named a removal.
-_UNLISTED_GRACE_SECONDS = 900.0
-# Their sum is below the two above, so that a waiting part outlasts the detection of an outage.
-_OUTAGE_PROBE_INTERVAL_SECONDS, _OUTAGE_PROBE_TIMEOUT_SECONDS = 0.5, 2.0
-_MAX_REQUIREMENT_COUNT = 16
+_URGENT_POLL_INTERVAL_SECONDS = 0.02  # once a part may be waiting
+_WAIT_SECONDS = 5.0  # Parts wait this long after the news of a removal for its rows.
+_REPORT_INTERVAL_SECONDS = 5.0  # Removals in quick succession share a report.
 _MAX_PAGE_COUNT = 8  # of unpublished removals. Each repeats those that are still unpublished.
 
 logger = logging.getLogger(__name__)
@@ -53,8 +55,9 @@ class _StoredState(msgspec.Struct, frozen=True, kw_only=True):
     cluster: ClusterIdentity | None
     part_type_id: str | None
     rows: StoredRemovedRows
-    required: tuple[tuple[RemovalPosition, float], ...]  # as `_required`, in Unix seconds
+    required: tuple[tuple[RemovalPosition, float], ...]  # Only release 0.6.0 reads the times.
     pages: tuple[tuple[SignedRemovals, Lineage], ...] = ()
+    earlier_lineages: tuple[Lineage, ...] = ()
 
 
 class RemovalTracker:
@@ -72,31 +75,37 @@ class RemovalTracker:
         self._path, self._bank, self._binding = directory / REMOVED_ROWS_FILE_NAME, bank, binding
         self._changed, self._writer = InterruptibleCondition(), ThreadPool(1, "refbank-disk")
         self.views, self._rows = GuardedViews(), RemovedRowList()
-        # The positions that heads have named and the list lacks, each with the end of its grace.
-        self._required: dict[RemovalPosition, float] = {}
+        self._clean_versions = CleanVersionProofs(bank)
+        # For each lineage, what its newest head has named, while the list lacks some of that.
+        self._required: dict[Lineage, HeadRemovals] = {}
+        # What a scoring node has named. It is not signed, so it lasts only until a later poll.
+        self._reported: RemovalPosition | None = None
+        self._last_reported: RemovalPosition | None = None
+        self._required_at = time.monotonic()  # when either last rose
         # The last lists' unpublished removals, each with the last lineage that is known to have it.
         self._pages: dict[SignedRemovals, Lineage] = {}
+        self._earlier_lineages: tuple[Lineage, ...] = ()  # from which recoveries have led on
         self._owner = binding.identity, bank.part_type_id
         if (stored := read_state_file(self._path, _StoredState)) is not None:
             self._owner, self._pages = (stored.cluster, stored.part_type_id), dict(stored.pages)
+            self._earlier_lineages = stored.earlier_lineages
             self._set_rows(RemovedRowList.decode(stored.rows))
-            for position, grace_end in stored.required:
-                max_seconds = _UNLISTED_GRACE_SECONDS if position.epoch is None else 0.0
-                seconds = min(grace_end - time.time(), max_seconds)  # The clock may have gone back.
-                self._required[position] = time.monotonic() + seconds
-        # Since when a quorum is assumed to be reachable. None if a probe has found an outage.
-        self._connected_at: float | None = time.monotonic()
-        own = self._rows.position
-        self._epoch = own.epoch if own else None  # of the last head
+            for position, _ in stored.required:
+                self._add_requirement(HeadRemovals(position, position, IdRanges()))
+        self._marked = read_position_marker(directory, *self._get_owner_ids())
+        if self._marked is not None:
+            self._get_rows()  # It drops the requirements of another owner.
+            self._add_requirement(HeadRemovals(self._marked, self._marked, IdRanges()))
+        own = self._marked or self._rows.position
+        self._epoch = own.epoch if own else None  # of the last head, unless that is an earlier one
         self._polled_owner: tuple[str | None, str] | None = None  # of the last completed poll
-        self._judged_version = 0  # of a recent part
         self._poll_error = "no node has answered yet"
         self._is_dirty = self._is_writing = self._is_closed = False
         self._polling: concurrent.futures.Future[None] | None = None
+        self.request_report: Callable[[], None] = lambda: None  # The list has a new removal.
 
     def start(self, observe_node: Callable[[str, bool], None]) -> None:
         """`observe_node` gets each answering node's URL, and whether it has a quorum."""
-        self._connected_at = time.monotonic()  # In an outage, opening takes most of a part's wait.
         poll_forever = functools.partial(self._poll_forever, observe_node)
         self._polling = self._bank.client.submit_call(poll_forever)
 
@@ -111,49 +120,79 @@ class RemovalTracker:
 
     # Verdicts
 
+    def get_guarded_ids(self) -> IdRanges:
+        return self._get_rows().guarded_ranges
+
     def get_removed_ids(self, version: int) -> IdRanges | None:
-        """Return None if `version` is known to hold no removed row."""
-        rows, (cluster_id, part_type_id) = self._get_rows(), self._get_owner_ids()
-        may_hold = rows.may_be_in_version((cluster_id, part_type_id, self._epoch), version)
-        return rows.ranges if may_hold else None
+        """Return None if the cluster's `version` is known to hold no removed row."""
+        rows = self._get_rows()
+        return rows.guarded_ranges if rows.may_be_in_version(self._get_lineage(), version) else None
+
+    def may_hold_removed_rows(self, version: int, digest: str) -> bool:
+        """Decide for a version that a node has scored on, which need not be the cluster's."""
+        rows = self._get_rows()
+        return (
+            rows.statement is None
+            or rows.may_be_in_version(self._get_lineage(), version)
+            or not self._clean_versions.is_descendant(digest, rows.statement)
+        )
+
+    def get_position(self) -> tuple[str | None, int]:
+        """Return the epoch, and the revision up to which the list has every removal."""
+        lineage = self._get_lineage()
+        return lineage[2], self._get_rows().get_revision(lineage) or 0
+
+    def has_unpresented_pages(self, lineage: Lineage) -> bool:
+        """Return whether it holds unpublished removals that `lineage` is not known to have."""
+        return any(known != lineage for known in self._pages.values())
 
     def trust_stored_list(self) -> None:
         """Let parts pass before the first poll, because no node answers."""
         self._record_poll(self._get_owner_ids())
 
-    def _find_missing_list(self, version: int) -> tuple[str, float] | None:
+    def observe_result(self, result: ScoreResult) -> RemovalPosition | None:
+        """Return the last removal that the result's nodes know of, if the list lacks it."""
+        routed_revision = self._bank.client.get_removal_revision(self._bank.part_type, result.epoch)
+        if not (revision := max(result.removal_revision or 0, routed_revision)):
+            return None
+        position = self._create_position(result.epoch, revision)
+        if self._get_rows().has_removals(position):
+            return None
+        if position != self._last_reported:
+            self._last_reported, self._required_at = position, time.monotonic()
+        self._reported = position
+        return position
+
+    def _find_missing_list(
+        self, version: int, position: RemovalPosition | None
+    ) -> tuple[str, float] | None:
         """Return why no part may pass on `version`, and until when a part waits for the list."""
-        now, own = time.monotonic(), self._get_rows().position
         if self._polled_owner != self._get_owner_ids():
             reason = f"the station has not loaded the list of removed rows: {self._poll_error}"
-            return reason, now + _WAIT_SECONDS
-        for position, grace_end in self._required.items():
-            wait_start = grace_end
-            if position.epoch is not None and (connected_at := self._connected_at) is not None:
-                wait_start = max(grace_end, connected_at)
-            elif position.epoch is not None:
-                grace_end += _UNLISTED_GRACE_SECONDS
-            if grace_end <= now and not position.is_reached_by(own, version):
-                cause = (
-                    f"the replica lacks version={position.retracted_version}, and a cluster with a "
-                    "node of release 0.5.0 does not list them; see get_state().replica_error"
-                    if position.epoch is None
-                    else "no node has sent their list yet"
-                )
-                reason = f"version={version} may hold retracted or withdrawn rows: {cause}"
-                return reason, wait_start + _WAIT_SECONDS
-        return None
+            return reason, time.monotonic() + _WAIT_SECONDS
+        self._get_rows()
+        positions = [position, *self._list_required_positions()]
+        if all(self._rows.has_removals(item, version) for item in positions if item):
+            return None
+        cause = "no node has sent their list yet"
+        reason = f"version={version} may hold retracted or withdrawn rows: {cause}"
+        return reason, self._required_at + _WAIT_SECONDS
 
-    def describe_missing_list(self, version: int, timeout_seconds: float) -> str | None:
-        """Return why no part may pass on `version`, after a wait for a list that is on its way."""
-        self._judged_version = version
-        if (missing := self._find_missing_list(version)) is not None:
+    def describe_missing_list(
+        self, version: int, timeout_seconds: float, position: RemovalPosition | None = None
+    ) -> str | None:
+        """Return why no part may pass on `version`, after a wait for a list that is on its way.
+
+        `position` is the result of `observe_result`.
+        """
+        find_missing_list = functools.partial(self._find_missing_list, version, position)
+        if (missing := find_missing_list()) is not None:
             with self._changed:
                 self._changed.wait_for(
-                    lambda: self._is_closed or self._find_missing_list(version) is None,
+                    lambda: self._is_closed or find_missing_list() is None,
                     min(timeout_seconds, missing[1] - time.monotonic()),
                 )
-            missing = self._find_missing_list(version)
+            missing = find_missing_list()
         return missing and missing[0]
 
     # The list
@@ -162,8 +201,27 @@ class RemovalTracker:
         """The part type's ID is empty until the state directory is bound to one."""
         return get_cluster_id(self._binding.identity), self._bank.part_type_id or ""
 
+    def _get_lineage(self) -> Lineage:
+        return *self._get_owner_ids(), self._epoch
+
+    def _create_position(
+        self, epoch: str | None, revision: int, retracted_version: int = 0
+    ) -> RemovalPosition:
+        cluster_id, part_type_id = self._get_owner_ids()
+        return RemovalPosition(
+            cluster_id=cluster_id,
+            part_type_id=part_type_id,
+            epoch=epoch,
+            revision=revision,
+            retracted_version=retracted_version,
+        )
+
+    def _list_required_positions(self) -> list[RemovalPosition]:
+        positions = [item.position for item in self._required.values()]
+        return positions if (reported := self._reported) is None else [*positions, reported]
+
     def _set_rows(self, rows: RemovedRowList) -> None:
-        self.views.set_removed_ids(rows.ranges)
+        self.views.set_removed_ids(rows.guarded_ranges)
         self._rows = rows
 
     def _get_rows(self) -> RemovedRowList:
@@ -175,7 +233,7 @@ class RemovalTracker:
                 is_foreign = cluster and classify_cluster(old_cluster, cluster) == "foreign"
                 if is_foreign or (part_type_id and old_id and part_type_id != old_id):
                     self._set_rows(RemovedRowList())
-                    self._required = {}
+                    self._required, self._reported = {}, None
                 self._owner = cluster or old_cluster, part_type_id or old_id
         return self._rows
 
@@ -184,66 +242,65 @@ class RemovalTracker:
         is_foreign = head.cluster and classify_cluster(own_cluster, head.cluster) == "foreign"
         return not is_foreign and head.part_type.part_type_id == self._bank.part_type_id
 
-    def observe_head(self, head: HeadStatement) -> None:
-        """Take a verified head. Never waits for the network or the disk."""
-        position = RemovalPosition.from_head(head)
-        grace_seconds = _GRACE_SECONDS if self._polled_owner == self._get_owner_ids() else 0.0
-        if position.epoch is None:
-            grace_seconds = _UNLISTED_GRACE_SECONDS
-        with self._changed:
-            if not self._is_own_head(head):
-                return
-            own, self._epoch = self._get_rows().position, position.epoch
-            required = {
-                p: at
-                for p, at in self._required.items()
-                if p.lineage == position.lineage
-                and (p.epoch is not None or p.retracted_version > self._judged_version)
-            }
-            is_applied = position.epoch is None and position.is_reached_by(
-                own, self._judged_version
-            )
-            if not (is_applied or position.is_reached_by(own) or position in required):
-                if len(required) >= _MAX_REQUIREMENT_COUNT:
-                    required.popitem()
-                required[position] = time.monotonic() + grace_seconds
-            self._set_required(required)
+    def _add_requirement(self, removals: HeadRemovals) -> None:
+        """The caller holds the lock."""
+        new = removals.position
+        old = self._required.get(new.lineage)
+        if not self._rows.has_removals(new) and not (old and new.is_reached_by(old.position)):
+            self._required = self._required | {new.lineage: removals}
+            self._required_at, self._is_dirty = time.monotonic(), True
 
-    def require_version(self, version: int) -> None:
-        """Pass no part below `version`, a retracting one, until a head says otherwise."""
-        cluster_id, part_type_id = self._get_owner_ids()
-        position = RemovalPosition(
-            cluster_id=cluster_id,
-            part_type_id=part_type_id,
-            epoch=None,
-            revision=0,
-            retracted_version=version,
-        )
-        with self._changed:
-            self._set_required(self._required | {position: -_WAIT_SECONDS})
-
-    def _set_required(self, required: dict[RemovalPosition, float]) -> None:
-        self._is_dirty |= required != self._required
+    def _update_rows(self, rows: RemovedRowList) -> None:
+        """The caller holds the lock. A verdict sees the rows before it misses their requirement."""
+        for removals in self._required.values():
+            rows = rows.add_notices(removals)  # A list may have reached their start.
+        required = {k: v for k, v in self._required.items() if not rows.has_removals(v.position)}
+        old = self._rows
+        self._is_dirty |= required.keys() != self._required.keys() or rows.ranges is not old.ranges
+        self._is_dirty |= (rows.signed, rows.positions) != (old.signed, old.positions)
+        self._set_rows(rows)
         self._required = required
-        if not self._lacks_list():
-            self._connected_at = self._connected_at or time.monotonic()
         self._changed.notify_all()
         self._start_write()
 
+    def observe_head(self, head: HeadStatement) -> None:
+        """Take a verified head. Never waits for the network or the disk."""
+        removals = HeadRemovals.from_head(head)
+        lineage = removals.position.lineage
+        with self._changed:
+            if not self._is_own_head(head):
+                return
+            rows = self._get_rows()
+            # A node that has missed a recovery does not end the wait for a later epoch's list.
+            if lineage not in self._earlier_lineages:
+                self._is_dirty |= lineage[2] != self._epoch or bool(
+                    self._required.keys() - {lineage}
+                )
+                self._epoch = lineage[2]
+                self._earlier_lineages = tuple((*lineage[:2], key) for key in head.earlier_epochs)
+                self._required = {k: v for k, v in self._required.items() if k == lineage}
+            self._add_requirement(removals)
+            self._update_rows(rows.add_notices(removals))
+
+    def require_version(self, version: int) -> None:
+        """Pass no part below `version`, a retracting one, until a head says otherwise."""
+        position = self._create_position(None, 0, version)
+        with self._changed:
+            self._add_requirement(HeadRemovals(position, position, IdRanges()))
+            self._start_write()
+
     def _add_list(self, signed: SignedRemovedRows, ranges: IdRanges) -> None:
-        old = self._get_rows()
+        old, owner = self._get_rows(), self._owner
         rows = old.add_list(signed, ranges)  # Without the lock, since it takes time.
         with self._changed:
             if self._get_rows() is not old:
-                raise ValueError("the station has adopted another cluster or part type")
-            self._set_rows(rows)
+                if self._owner != owner:
+                    raise ValueError("the station has adopted another cluster or part type")
+                rows = self._rows.add_list(signed, ranges)  # A head has added rows meanwhile.
             if (statement := rows.statement) and statement.unpublished:
                 pages = self._pages | {statement.unpublished: statement.position.lineage}
                 self._pages = dict(list(pages.items())[-_MAX_PAGE_COUNT:])
-            self._is_dirty |= rows.signed != old.signed or rows.ranges is not old.ranges
-            self._set_required(
-                {p: at for p, at in self._required.items() if not p.is_reached_by(rows.position)}
-            )
+            self._update_rows(rows)
 
     def _accept_answer(self, answer: RemovedRowsAnswer) -> bool:
         if answer.head is not None:
@@ -256,7 +313,8 @@ class RemovalTracker:
         return not self._lacks_list()
 
     def _lacks_list(self) -> bool:
-        return any(position.epoch is not None for position in self._required)
+        positions = self._list_required_positions()
+        return any(item.epoch and not self._rows.has_removals(item) for item in positions)
 
     def _record_poll(self, owner_ids: tuple[str | None, str]) -> None:
         with self._changed:
@@ -271,7 +329,7 @@ class RemovalTracker:
         poller.observe_node = observe_node
         await asyncio.gather(
             self._poll_lists(poller),
-            self._detect_outages(client, poller),
+            self._report_positions(),
             self._repeat_unpublished_removals(client),
         )
 
@@ -279,7 +337,7 @@ class RemovalTracker:
         """Present them after a restore or a recovery, which may have lost them."""
         while True:
             await asyncio.sleep(_RETRY_SECONDS)
-            lineage = *self._get_owner_ids(), self._epoch
+            lineage = self._get_lineage()
             for page in [page for page, known in self._pages.items() if known != lineage]:
                 try:
                     await client.check_signed_removals(self._bank.part_type, page)
@@ -289,35 +347,18 @@ class RemovalTracker:
                 with self._changed:
                     self._pages, self._is_dirty = self._pages | {page: lineage}, True
 
-    async def _detect_outages(self, client: AsyncClient, poller: RemovedRowPoller) -> None:
-        """While a list is missing, ask a quorum: a node's own report of one lags by seconds."""
+    async def _report_positions(self) -> None:
+        """The status names the stations that have not confirmed a removal."""
+        reported = self.get_position()
         while True:
-            await asyncio.sleep(_OUTAGE_PROBE_INTERVAL_SECONDS)
-            if not self._lacks_list():
-                continue
-            is_connected = True
-            try:
-                await client.get_part_type(
-                    self._bank.part_type,
-                    from_quorum=True,
-                    timeout_seconds=_OUTAGE_PROBE_TIMEOUT_SECONDS,
-                )
-            except RefbankError as error:
-                is_connected = (
-                    not isinstance(error, UnavailableError)
-                    or isinstance(error, OverloadedError)
-                    or poller.is_receiving
-                )
-            with self._changed:
-                if is_connected or not self._lacks_list():
-                    self._connected_at = self._connected_at or time.monotonic()
-                else:
-                    self._connected_at = None
-                self._changed.notify_all()
+            await asyncio.sleep(scale_timer(_REPORT_INTERVAL_SECONDS) * random.uniform(0.5, 1.0))
+            if reported != (reported := self.get_position()) and reported[1] > 0:
+                self.request_report()
 
     async def _poll_lists(self, poller: RemovedRowPoller) -> None:
         while True:
             started_at, owner_ids = time.monotonic(), self._get_owner_ids()
+            reported = self._reported
             wait_seconds = _POLL_SECONDS * random.uniform(0.8, 1.0)
             if not owner_ids[1]:
                 await asyncio.sleep(_MIN_POLL_INTERVAL_SECONDS)
@@ -327,6 +368,8 @@ class RemovalTracker:
             try:
                 base = self._get_rows().signed_ranges
                 await poller.poll_nodes(owner_ids[1], base, wait_seconds, self._accept_answer)
+                if self._reported == reported:
+                    self._reported = None
                 self._record_poll(owner_ids)
             except Exception as error:  # The task must outlive any failure.
                 if str(error) != self._poll_error:
@@ -334,7 +377,11 @@ class RemovalTracker:
                     logger.info("no list of removed rows: %s", error, exc_info=not is_expected)
                 self._poll_error = str(error)
                 await asyncio.sleep(_RETRY_SECONDS * random.uniform(0.5, 1.0))
-            await asyncio.sleep(started_at + _MIN_POLL_INTERVAL_SECONDS - time.monotonic())
+            await asyncio.sleep(0)
+            while time.monotonic() < started_at + _MIN_POLL_INTERVAL_SECONDS:
+                await asyncio.sleep(_URGENT_POLL_INTERVAL_SECONDS)
+                if self._required_at > started_at and self._lacks_list():
+                    break
 
     # The file
 
@@ -354,17 +401,27 @@ class RemovalTracker:
                 if not self._is_writing:
                     return
                 rows, (cluster, part_type_id) = self._get_rows(), self._owner
-                offset, self._is_dirty = time.time() - time.monotonic(), False
-                required = tuple((key, at + offset) for key, at in self._required.items())
+                required, self._is_dirty = (
+                    [item.position for item in self._required.values()],
+                    False,
+                )
+                newest = self._create_position(*self.get_position())
+                newest = next((item for item in required if item.lineage == newest.lineage), newest)
             state = _StoredState(
                 cluster=cluster,
                 part_type_id=part_type_id,
                 rows=rows.encode(),
-                required=required,
+                required=tuple((position, 0.0) for position in required),
                 pages=tuple(self._pages.items()),
+                earlier_lineages=self._earlier_lineages,
             )
             try:
-                write_state_file(self._path, state)
+                try:
+                    if newest.epoch is not None and newest != self._marked:
+                        write_position_marker(self._path.parent, newest)
+                        self._marked = newest
+                finally:
+                    write_state_file(self._path, state)
             except OSError as error:  # The list in memory applies, and the next poll retries.
                 logger.info("the list of removed rows is not stored: %s", error)
                 has_failed = True

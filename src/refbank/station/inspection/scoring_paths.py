@@ -33,7 +33,6 @@ T = TypeVar("T")
 
 # A call waits for a load from the disk or for a small update, but not for a long download.
 MAX_LAG_SECONDS = 10.0
-_RETRACTION_LAG_SECONDS = 2.0  # Otherwise each retraction would send all stations to the nodes.
 _CLUSTER_ATTEMPT_SECONDS = 2.0  # for a live part that a usable replica can judge instead
 
 
@@ -191,17 +190,9 @@ class ScoringPaths:
         is_loading = self.replica is not None and self.replica.is_loading_from_disk
         return is_loading or self.has_usable_replica()
 
-    def wait_for_unlisted_retraction(self, timeout_seconds: float) -> None:
-        """Give the replica a moment to load a retraction that the removal guard does not cover."""
-        status = self.get_status()
-        if self.replica and status.unlisted_retraction and status.version > 0:
-            version, known_at = status.unlisted_retraction
-            deadline = min(time.monotonic() + timeout_seconds, known_at + _RETRACTION_LAG_SECONDS)
-            self.replica.wait_for_version(version, deadline, _RETRACTION_LAG_SECONDS)
-
-    def may_hold_removed_rows(self, path: ScoringPath, version: int) -> bool:
-        """Only a replica can tell without a search. Raises UnavailableError."""
-        scorer = self.replica.get_scorer() if self.replica and path == "local" else None
+    def may_hold_removed_rows(self, version: int) -> bool:
+        """Look at the replica's rows. Raises UnavailableError."""
+        scorer = self.replica.get_scorer() if self.replica else None
         return scorer is None or scorer.holds_removed_rows(version)
 
     def wait_for_known_version(self, version: int, timeout_seconds: float) -> None:

@@ -16,34 +16,15 @@ from refbank.banks.row_changes import compute_rows_digest, read_row_changes, sub
 from refbank.banks.segments import read_segment
 from refbank.banks.shard_loading import OpenShard
 from refbank.banks.shards import DELTA_KIND, write_delta
-from refbank.banks.store import read_manifest
 from refbank.errors import UnavailableError
 from refbank.protocol.manifests import Manifest, ShardLayout
-from refbank.protocol.retention import is_recent_version
 from refbank.protocol.routing import Router
 from refbank.replication.source import BlobSource
 from refbank.replication.threads import run_at_low_priority
 from refbank.search import Cancellation
+from refbank.station.replica.ancestry import fetch_chain
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds, Vectors
-
-
-async def _fetch_chain(
-    blobs: BlobStore, source: BlobSource, head: Manifest, loaded: Manifest
-) -> list[Manifest]:
-    """Return the versions after `loaded`, newest first.
-
-    An ID names one vector only within a chain: a restore or a recovery assigns it again.
-    """
-    chain = [head]
-    while is_recent_version(chain[-1], head, len(chain) - 1):
-        if (digest := chain[-1].previous_digest) == loaded.digest:
-            return chain
-        if digest is None or chain[-1].version <= loaded.version:
-            break
-        await source.fetch_blobs([digest])
-        chain.append(await asyncio.to_thread(read_manifest, blobs, digest))
-    raise UnavailableError(f"version={head.version} is far from version={loaded.version}")
 
 
 def _join_ids(id_arrays: Sequence[VectorIds]) -> VectorIds:
@@ -143,7 +124,8 @@ async def write_own_layouts(
     `extended` are those shards of `head` that need no new base. Raises UnavailableError if the
     changes are out of reach.
     """
-    chain = await _fetch_chain(blobs, source, head, loaded_manifest)
+    # An ID names one vector only within a chain: a restore or a recovery assigns it again.
+    chain = await fetch_chain(blobs, source, head, loaded_manifest.version, loaded_manifest.digest)
     await source.fetch_blobs([router_digest, *(manifest.row_changes for manifest in chain)])
     added_ids, removed_ids = await run_at_low_priority(
         lambda: _compute_changes(blobs, chain, loaded, extended)

@@ -46,6 +46,7 @@ from refbank.scoring.guarded_views import GuardedViews
 from refbank.scoring.local_scorer import LocalScorer
 from refbank.search import KernelCheckError, compile_kernels
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.replica.ancestry import fetch_chain
 from refbank.station.replica.record import ReplicaRecord
 from refbank.station.replica.status import ReplicaStatus
 from refbank.station.replica.subscriber import StationSubscriber
@@ -72,6 +73,10 @@ _BLOCKING_ERRORS = (AuthenticationError, KernelCheckError, ResourceError, OSErro
 _REFUSALS = (AuthenticationError, NotFoundError, ForeignClusterError)
 
 logger = logging.getLogger(__name__)
+
+
+class _UnprovenVersionError(UnavailableError):
+    """A node has named a higher version that the cluster may have lost."""
 
 
 class VersionListener(Protocol):
@@ -293,18 +298,10 @@ class StationReplica:
             raise
         is_own = self._record.belongs_to(get_cluster_id(notice.cluster))
         if is_own:
-            self._record_retraction(notice)
             self._is_refused = False
         if is_own or self.get_scorer() is None:  # Another cluster's head says nothing of a replica.
             self._set_status(polled_at=time.monotonic(), invalid_heads=None)
         return notice
-
-    def _record_retraction(self, notice: HeadNotice) -> None:
-        """It matters only while the cluster offers no list of removed rows."""
-        if notice.signed and read_statement(notice.signed).removal_revision is not None:
-            self._set_status(unlisted_retraction=None)
-        elif (version := notice.retracted_version or 0) > self._status.unlisted_version:
-            self._set_status(unlisted_retraction=(version, time.monotonic()))
 
     async def _follow_heads(self) -> None:
         while True:
@@ -360,15 +357,15 @@ class StationReplica:
     async def _discard_versions(self) -> None:
         self._scorer, self._is_refused = None, False
         had_version = self._status.version > 0
-        self._set_status(version=0, head_version=None, behind_since=None, unlisted_retraction=None)
+        self._set_status(version=0, head_version=None, behind_since=None)
         await self._subscriber.discard_versions()
         trigger_failpoint("replica-after-discard")
         if had_version:
             self._listener.result().announce_version(0)
 
-    async def _read_head(self) -> HeadNotice:
+    async def _read_head(self, *, may_wait: bool) -> HeadNotice:
         status = self._status
-        is_current = status.error is None and status.head_version is not None
+        is_current = may_wait and status.error is None and status.head_version is not None
         # A node that has just started has no confirmation yet.
         served = self._subscriber.served
         is_unconfirmed = served is not None and served.digest not in self._record.confirmation_times
@@ -409,7 +406,14 @@ class StationReplica:
         if (is_own and served and served.digest == digest) or await asyncio.to_thread(
             listener.has_version, version, digest
         ):
-            return dataclasses.replace(notice, version=version, digest=digest, layout_digest=None)
+            confirmed_digest = digest if notice.is_confirmed else notice.confirmed_digest
+            return dataclasses.replace(
+                notice,
+                version=version,
+                digest=digest,
+                layout_digest=None,
+                confirmed_digest=confirmed_digest,
+            )
         return notice
 
     async def _check_cluster(self) -> None:
@@ -422,16 +426,6 @@ class StationReplica:
         if record is None or record.cluster_id != cluster_id or is_replaced:
             await self._discard_versions()
             record = None
-        if notice.age_seconds is not None:
-            self._record_confirmation(notice.digest, notice.answered_at - notice.age_seconds)
-        elif (
-            record
-            and served
-            and served.version < notice.version
-            and (confirmed_at := self.get_confirmation_time(served.digest))
-        ):
-            self._record_confirmation(notice.digest, confirmed_at)  # It lacks nothing from then.
-        self._record_retraction(notice)
         if record is None or record.part_type != notice.part_type:
             await asyncio.to_thread(self._record.write_owner, cluster_id, notice.part_type)
 
@@ -439,27 +433,44 @@ class StationReplica:
         loaded_digests = [loaded.manifest.digest for loaded in self._subscriber.list_versions()]
         self._record.add_confirmation(digest, confirmed_at, loaded_digests)
 
-    async def _follow_head(self) -> None:
+    async def _read_notice(self, *, may_wait: bool) -> HeadNotice:
         self._is_reading_head = True
         try:
-            notice, self._is_online = await self._read_head(), True
+            notice, self._is_online = await self._read_head(may_wait=may_wait), True
         except Exception:
             self._is_online = False
             self._set_status(failing_since=None)  # The cluster is no better than the replica.
             raise
         finally:
             self._is_reading_head = False
+        if notice.age_seconds is not None and notice.confirmed_digest:
+            confirmed_at = notice.answered_at - notice.age_seconds
+            self._record_confirmation(notice.confirmed_digest, confirmed_at)
+        return notice
+
+    async def _follow_head(self) -> None:
+        try:
+            await self._follow_notice(await self._read_notice(may_wait=True))
+        except _UnprovenVersionError:  # A relay's confirmation dates from the start of a long poll.
+            await self._follow_notice(await self._read_notice(may_wait=False))
+
+    async def _follow_notice(self, notice: HeadNotice) -> None:
+        known_version = self._status.head_version
         try:
             await asyncio.to_thread(
                 create_directory, self._subscriber.blobs.directory
             )  # if it was deleted
+            if self._needs_ancestry_check(notice):
+                self._record_head_version(notice)
+                await self._check_ancestry(notice)
             await self._adopt_notice(notice)
-            self._set_status(head_version=max(notice.version, self._status.head_version or 0))
-            if is_newer := notice.version > self._status.version:
-                self._set_status(behind_since=self._status.behind_since or time.monotonic())
+            if is_newer := self._record_head_version(notice):
                 self._unload_versions()
                 async with self._subscriber.update_lock:
                     await self._update_replica(notice)
+        except _UnprovenVersionError:  # The replica stays in use: that node would score on it too.
+            self._set_status(head_version=known_version, behind_since=None, failing_since=None)
+            raise
         except Exception:
             self._set_status(failing_since=self._status.failing_since or time.monotonic())
             raise
@@ -468,6 +479,37 @@ class StationReplica:
             self._recorded_at = time.monotonic()
             with contextlib.suppress(OSError):  # The loaded version needs no write.
                 await asyncio.to_thread(self._record.write_times)
+
+    def _record_head_version(self, notice: HeadNotice) -> bool:
+        """Return whether the replica is behind it."""
+        self._set_status(head_version=max(notice.version, self._status.head_version or 0))
+        if is_newer := notice.version > self._status.version:
+            self._set_status(behind_since=self._status.behind_since or time.monotonic())
+        return is_newer
+
+    def _get_own_version(self) -> tuple[int, str]:
+        floor, served = self._listener.result().get_floor(), self._subscriber.served
+        return (served.version, served.digest) if served and served.version >= floor[0] else floor
+
+    def _needs_ancestry_check(self, notice: HeadNotice) -> bool:
+        version, digest = self._get_own_version()
+        is_new = notice.version >= max(version, 1) and notice.digest != digest
+        return is_new and not notice.is_confirmed
+
+    async def _check_ancestry(self, notice: HeadNotice) -> None:
+        """Raise unless the notice's version descends from the station's."""
+        subscriber, (version, digest) = self._subscriber, self._get_own_version()
+        async with subscriber.update_lock:
+            head = await subscriber.fetch_manifest(notice.layout_digest or notice.digest)
+            try:
+                chain = await fetch_chain(subscriber.blobs, self._source, head, version, digest)
+            except UnavailableError as error:
+                raise _UnprovenVersionError(
+                    f"no quorum has named the new version: {error}"
+                ) from error
+        times = map(self.get_confirmation_time, [digest, *(item.digest for item in chain)])
+        if (confirmed_at := max(filter(None, times), default=None)) is not None:
+            self._record_confirmation(notice.digest, confirmed_at)  # It lacks nothing from then.
 
     async def _update_replica(self, notice: HeadNotice) -> None:
         if (served := self._subscriber.served) is not None and served.version > notice.version:

@@ -29,19 +29,12 @@ class ReplicaStatus:
     error: Exception | None = None  # of the last attempt to follow the head
     is_blocked: bool = False  # `error` lasts until someone changes the credential or this PC
     failing_since: float | None = None  # nodes announce a version that cannot be loaded
-    # While the cluster has a node of release 0.5.0, and so offers no list of removed rows: the
-    # newest version that is known to apply a removal, and when the station learned of it.
-    unlisted_retraction: tuple[int, float] | None = None
     polled_at: float = math.inf  # when a poll last gave a verified head, or found no node with one
     # The first and the last time since a verified head that one failed verification, and why.
     invalid_heads: tuple[float, float, str] | None = None
     residency: Residency | None = None
     # The first failure's time and the last message of each background step that keeps failing.
     background_errors: Mapping[str, tuple[float, str]] = field(default_factory=dict)
-
-    @property
-    def unlisted_version(self) -> int:
-        return self.unlisted_retraction[0] if self.unlisted_retraction else 0
 
     def has_failed(self, now: float) -> bool:
         """Return whether updates fail persistently, although nodes answer."""
@@ -96,14 +89,10 @@ def select_paths(
     mode: ScoringMode, status: ReplicaStatus, floor_version: int, now: float
 ) -> PathChoice:
     """A verdict from the cluster can raise the floor above the replica, which then cannot bridge
-    an outage. So "auto" stays on a usable replica unless that lacks a retraction which the removal
-    guard does not cover, or has stopped following the head."""
+    an outage. So "auto" stays on a usable replica unless that has stopped following the head."""
     if status.version < max(floor_version, 1):
         paths: tuple[ScoringPath, ...] = ("local",) if mode == "local" else ("cluster", "local")
         return PathChoice(paths, status.describe_lag(floor_version))
-    if status.version < status.unlisted_version:
-        reason = f"the replica lacks the retraction of version={status.unlisted_version}"
-        return PathChoice(("local",) if mode == "local" else ("cluster", "local"), reason)
     if status.failing_since is None:
         if mode == "auto" and status.residency not in (None, "rows"):  # The disk may fail.
             return PathChoice(("local", "cluster"), "the replica is loaded")

@@ -654,6 +654,7 @@ OPERATIONS = {
         "Complete a restore: name the backup and then its ancestors.",
         ClusterIdentity,
         list[Ancestor],
+        restore.AncestorsQuery,
     ),
     "list_packs": Operation(
         "List the packs of old blobs. Each can be downloaded like a blob.", list[PackSummary]
@@ -661,6 +662,11 @@ OPERATIONS = {
     "restore_pack": Operation("Make the blobs of an uploaded pack readable.", str),
     "restore_head": Operation(
         "Make an uploaded manifest the head; return its version.", int, channels.ChannelState
+    ),
+    "unite_channel": Operation(
+        "Take a backup's later policy and higher stable, and suspend stable.",
+        channels.Channel,
+        channels.ChannelState,
     ),
     "resume_promotions": Operation(
         "End a suspension of stable, given the protection_revision of a repeated backup.",
@@ -688,6 +694,7 @@ PARAMETER_DESCRIPTIONS = {
     "extractor_id": "Required if the part type has one, and must equal it.",
     "part_type_id": "The request is refused if the name has another ID. Scores, uploads and heads "
     "require it once a name has been reused.",
+    "has_later_decisions": "The restore has added decisions that the backup may lack.",
     "restored_id": "With is_restored, the part_type_id in the backup.",
     "sequence": "With part_type and station_id, the identity of the contribution.",
     "residual_radius": "Largest distance from a withheld patch to a sent vector or bank row; "

@@ -79,7 +79,7 @@ def test_the_order_and_repetition_of_files_do_not_matter():
     for ordered in itertools.permutations(files):
         index = add_decisions(add_decisions(INDEX, ordered), ordered)
         assert list_removed_ids(index.entries) == {"third": ["c"]}
-        assert list_removed_ids(index.deleted_entries) == {"first": ["a"]}
+        assert list_removed_ids(index.deleted_entries) == {"first": ["a"], "second": ["b"]}
         assert {item.part_type_id for item in index.tombstones} == {"first", "second"}
 
 

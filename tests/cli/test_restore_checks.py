@@ -12,7 +12,7 @@ from refbank import Client
 from refbank.banks.backup import read_backup_index, write_backup_index
 from refbank.banks.segments import read_segment, write_segment
 from refbank.banks.store import open_blob_store, read_ledger_chunk, read_manifest
-from refbank.deployment.old_removals import add_old_removals
+from refbank.deployment.old_disks import OldDisks
 from refbank.errors import NotFoundError
 from refbank.protocol.manifests import encode_manifest
 from refbank.protocol.withdrawals import RowSelection
@@ -140,8 +140,9 @@ def test_a_corrupt_blob_is_refused_before_any_change(cli, client):
         assert [item.name for item in cluster.create_client().list_part_types()] == ["hood"]
 
 
-def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_name(
-    cli, client, create_rows
+@pytest.mark.parametrize("is_skipped", [False, True])
+def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_name(
+    cli, client, create_rows, is_skipped
 ):
     def publish_rows(target, seed):
         receipt = target.submit_contribution(
@@ -158,13 +159,13 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
     client.retract_contribution("door", publish_rows(client, 2), reason="a scratch")
     with LocalCluster("second", 1) as cluster:
         command = ("restore", "backup", "--old-data-directory", "old/nodes/node-0/data")
-        error = cli.read_error(*command, "-c", cluster.client_config_path)
-        assert "--skip door;" in error and f"--skip {part_type_id}" in error
         options = ("--undelete", "door", "-c", cluster.client_config_path)
-        assert "omit --undelete;" in cli.read_error("restore", "later", *command[2:], *options)
+        for target in "backup", "later":
+            error = cli.read_error("restore", target, *command[2:], *options)
+            assert "omit --undelete;" in error and f"--skip {part_type_id}" in error
         restored = cluster.create_client()
         assert restored.list_part_types(from_quorum=True) == []
-        cli.read_text(*command, "--skip", "door", "-c", cluster.client_config_path)
+        cli.read_text(*command, *["--skip", "door"] * is_skipped, "-c", cluster.client_config_path)
         options = ("--dimension", 16, "--capacity", 1000, "--part-type-id", part_type_id)
         cli.read_text("part-type", "create", "door", *options, "-c", cluster.client_config_path)
         for seed in (1, 2):
@@ -176,6 +177,11 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_that_reused_a_skipped_nam
 
 
 def test_an_old_directory_that_only_caches_a_bank_is_reported(cli, client, caplog):
+    def check_ledgers():
+        old_disks = OldDisks([directory], LocalDirectory(Path("backup")), index)
+        list(old_disks.read_decision_files())
+        assert old_disks.check_ledgers(index.entries) == []
+
     cli.read_text("backup", "backup")
     index, directory = (
         read_backup_index(LocalDirectory(Path("backup"))),
@@ -184,9 +190,9 @@ def test_an_old_directory_that_only_caches_a_bank_is_reported(cli, client, caplo
     wait_until(
         lambda: getattr(Catalog(directory / "catalog", ()).heads.get("door"), "version", 0) == 2
     )
-    add_old_removals(index, [directory], ())
+    check_ledgers()
     assert "has the ledger" not in caplog.text
     blobs = open_blob_store(find_part_type_directory(directory, "door"))
     blobs.delete(client.get_manifest("door").ledger)
-    add_old_removals(index, [directory], ())
+    check_ledgers()
     assert "no --old-data-directory has the ledger of part_type='door'" in caplog.text

@@ -258,6 +258,7 @@ def test_every_operation_answers_as_described(
     pack = call("store_blob", encode_pack_header({digest: 4}) + b"page", part_type="restored")
     call("restore_pack", part_type="restored", digest=pack)
     call("restore_head", {}, **door, digest=admin_client.get_manifest("door", 2).digest)
+    call("unite_channel", {}, **door)
     call("resume_promotions", 1, **door)
     call("record_ancestors", [{"cluster_id": admin_client.get_cluster_identity().cluster_id}])
     assert api.succeeded_ids == api.operations.keys()

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import itertools
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, suppress
 
 import msgspec
@@ -16,13 +16,13 @@ from refbank.banks.store import (
 )
 from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
-from refbank.protocol.channels import ChannelState
+from refbank.protocol.channels import ChannelState, VersionPointer
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
-from refbank.protocol.part_type_ids import parse_generation, resolve_first_id
-from refbank.protocol.records import LedgerRecord, unite_records
+from refbank.protocol.part_type_ids import parse_generation
+from refbank.protocol.records import AuditedAction, LedgerRecord, unite_records
 from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.directories import Directory
@@ -31,6 +31,12 @@ from refbank.storage.packs import PackIndex, encode_digests
 BACKUP_FORMAT_VERSION = 2
 INDEX_NAME = "backup-index"
 INDEX_COPY_NAME = "backup-index.copy"
+
+
+def has_deletion_record(records: Iterable[LedgerRecord], part_type_id: str) -> bool:
+    """Return whether the audit log lists the deletion. It still does after `--undelete`."""
+    expected = AuditedAction(action="deletion", description=f"part_type_id={part_type_id}")
+    return any(record.audit == expected for record in records)
 
 
 class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -43,6 +49,12 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     # The blob digest of the `stable` whose shards have been copied, unless that is the head.
     copied_stable_digest: str | None = None
 
+    @property
+    def has_decisions(self) -> bool:
+        """Whether it has any besides those that its versions list."""
+        channel = self.channel
+        return bool(self.removals or self.records or channel.policy_order or channel.suspension)
+
     def list_served_digests(self) -> list[str]:
         """Return the manifests whose recomputable blobs the backup may hold."""
         return [digest for digest in (self.digest, self.copied_stable_digest) if digest]
@@ -50,7 +62,8 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
 
 class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = BACKUP_FORMAT_VERSION
-    created_at: float
+    created_at: float  # by the clock of the machine that wrote it
+    cluster_time: float | None = None  # likewise by the cluster's, which dates the decisions too
     entries: tuple[BackupEntry, ...]
     credentials: tuple[Credential, ...] = ()  # without tokens
     authority_digest: str | None = None  # of the cluster's CA certificate, if the client had one
@@ -96,31 +109,6 @@ def _decode_index(content: bytes) -> BackupIndex:
         entries=tuple(entry.convert_to_entry() for entry in old.entries),
         deleted_entries=tuple(entry.convert_to_entry() for entry in old.deleted_entries),
     )
-
-
-def undelete_entries(
-    index: BackupIndex, part_type_ids: Collection[str], skipped_names: Collection[str]
-) -> BackupIndex:
-    """Return `index` with those deleted part types, and without the current `skipped_names`."""
-    deleted = {entry.part_type.part_type_id: entry for entry in index.deleted_entries}
-    entries = {entry.part_type.name: entry for entry in index.entries}
-    for name in dict.fromkeys(skipped_names):
-        if entries.pop(name, None) is None:
-            raise InvalidInputError(f"the backup has no part_type={name!r}")
-    part_type_ids = dict.fromkeys(resolve_first_id(item, deleted) for item in part_type_ids)
-    for part_type_id in part_type_ids:
-        if (entry := deleted.get(part_type_id)) is None:
-            raise InvalidInputError(
-                f"the backup has no deleted part_type_id={part_type_id!r}, only {sorted(deleted)}"
-            )
-        if (name := entry.part_type.name) in entries:
-            raise InvalidInputError(
-                f"cannot undelete part_type_id={part_type_id!r}: its name has been reused; "
-                "add --skip with the name"
-            )
-        entries[name] = entry
-    tombstones = tuple(t for t in index.tombstones if t.part_type_id not in part_type_ids)
-    return msgspec.structs.replace(index, entries=tuple(entries.values()), tombstones=tombstones)
 
 
 def lock_backup(directory: Directory, *, is_shared: bool = False) -> AbstractContextManager[None]:
@@ -231,6 +219,31 @@ def list_entry_blobs(
             f"blob {error.digest} in {blobs.files} is missing or corrupt"
         ) from error
     return permanent, list_stored_shard_blobs(blobs, entry.digest)
+
+
+def repair_stable(directory: Directory, index: BackupIndex) -> BackupIndex:
+    """Replace a `stable` that a recovery by release 0.6.0 left on a lost version by the first."""
+
+    def repair_entry(entry: BackupEntry) -> BackupEntry:
+        stable = entry.channel.stable
+        if entry.digest is None or stable is None or stable.digest == entry.digest:
+            return entry
+        blobs = open_backup_blobs(directory, entry.part_type.name, entry.part_type.part_type_id)
+        blobs.keeps_corrupt_files = True
+        with suppress(MissingBlobError):  # The check of the entry's blobs reports it.
+            for manifest in iterate_chain(blobs, read_manifest(blobs, entry.digest)):
+                if manifest.digest == stable.digest:
+                    return entry
+            first = VersionPointer(manifest.version, manifest.digest)
+            channel = msgspec.structs.replace(entry.channel, stable=first)
+            return msgspec.structs.replace(entry, channel=channel, copied_stable_digest=None)
+        return entry
+
+    return msgspec.structs.replace(
+        index,
+        entries=tuple(map(repair_entry, index.entries)),
+        deleted_entries=tuple(map(repair_entry, index.deleted_entries)),
+    )
 
 
 def _iterate_chunks(directory: Directory, entry: BackupEntry) -> Iterator[LedgerChunk]:

@@ -1,16 +1,18 @@
-"""The decisions that a follower has added to a backup since its index was written.
+"""The decisions that a backup's index lacks, and their union with it.
 
-Each file is immutable and has a copy. A follower writes them without the backup's lock, so neither
-a long pass nor a restore delays them. The next pass moves them into the index.
+A follower writes each file with a copy, and without the backup's lock, so neither a long pass nor a
+restore delays it. The next pass moves the files into the index. A restore reads old data
+directories in the same form. See journal/one-union.md.
 """
 
 from __future__ import annotations
 
 import contextlib
-import math
 import os
 import secrets
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
 
 import msgspec
 from blake3 import blake3
@@ -20,9 +22,12 @@ from refbank.banks.backup import BackupEntry, BackupIndex, read_backup_index
 from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.backups import SubjectState
-from refbank.protocol.channels import ChannelState, VersionPointer
+from refbank.protocol.channel_union import unite_channel_states
+from refbank.protocol.channels import VersionPointer
+from refbank.protocol.credentials import UNLISTED_SUBJECT
 from refbank.protocol.identity import get_cluster_id
-from refbank.protocol.ledger import Removal
+from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Removal
+from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.storage.directories import Directory, delete_partial_files
@@ -87,72 +92,98 @@ def _read_decision_file(directory: Directory, name: str) -> DecisionFile:
     )
 
 
-def select_channel(entry: BackupEntry, states: Iterable[ChannelState]) -> ChannelState:
-    """Return the newest state. A promotion of a version that the backup lacks is lost with it."""
+def _select_credential(first: Credential, second: Credential) -> Credential:
+    """A source that knows only the ID of a revoked credential does not replace its record."""
+    listed = max(first, second, key=lambda c: (c.subject != UNLISTED_SUBJECT, c.revoked))
+    return replace(listed, revoked=first.revoked or second.revoked)
 
-    def get_order(state: ChannelState) -> tuple[float, ...]:
-        version = math.inf if state.stable is None else state.stable.version
-        return state.policy_revision, state.gate_revision, version
 
-    state = max([entry.channel, *states], key=get_order)
-    if state.stable is None or state.stable.version <= entry.version:
-        return state
+def _select_tombstone(first: Tombstone, second: Tombstone) -> Tombstone:
+    """Two histories may each have deleted the part type."""
+    return max(first, second, key=lambda t: (t.next_version, msgspec.json.encode(t)))
+
+
+def _get_settings_rank(part_type: PartType) -> tuple[int, bytes]:
+    return part_type.capacity, msgspec.json.encode(part_type)
+
+
+def _unite_records(records: Iterable[LedgerRecord]) -> tuple[LedgerRecord, ...]:
+    return tuple(unite_records(sorted(records, key=lambda r: (r.created_at, r.record_id))))
+
+
+def _get_attribution_rank(removal: Removal) -> tuple[object, ...]:
+    """Of the repetitions of a removal, the audit log names the first that has an author."""
+    is_anonymous = removal.author == PARTIAL_RETRACTION_AUTHOR
+    return is_anonymous, removal.created_at, removal.author, removal.reason, removal.removal_id
+
+
+def _unite_entry(entry: BackupEntry, files: Sequence[DecisionFile]) -> BackupEntry:
+    removals = chain(entry.removals, *(file.removals for file in files))
+    head = VersionPointer(entry.version, entry.digest or "")
     return replace(
-        entry.channel,
-        stable=entry.channel.stable or VersionPointer(entry.version, entry.digest or ""),
-        policy=state.policy,
-        policy_revision=state.policy_revision,
-        gate_revision=state.gate_revision,
+        entry,
+        removals=tuple(unite_removals(sorted(removals, key=_get_attribution_rank))),
+        records=_unite_records(chain(entry.records, *(file.records for file in files))),
+        channel=unite_channel_states(entry.channel, (f.state.channel for f in files), head),
     )
 
 
 def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIndex:
-    """Return the union, whatever the order. A new part type gets an entry without a version."""
+    """Return the union, whatever the order and the repetitions of `files`.
+
+    A part type that `index` lacks gets an entry without a version, if it has any decision.
+    """
     entries = {e.part_type.part_type_id: e for e in (*index.entries, *index.deleted_entries)}
-    indexed_ids = set(entries)
     tombstones = {item.part_type_id: item for item in index.tombstones}
     credentials = {item.credential_id: item for item in index.credentials}
-    removals = {key: list(entry.removals) for key, entry in entries.items()}
-    records = {key: list(entry.records) for key, entry in entries.items()}
-    channels: dict[str, list[ChannelState]] = {}
-    cluster_records = list(index.records)
+    cluster_records = list[LedgerRecord]()
+    part_types, files_by_id = dict[str, PartType](), defaultdict[str, list[DecisionFile]](list)
     for file in files:
         cluster_records += file.state.records
-        tombstones |= {item.part_type_id: item for item in file.state.tombstones}
+        for item in file.state.tombstones:
+            known = tombstones.get(item.part_type_id, item)
+            tombstones[item.part_type_id] = _select_tombstone(known, item)
         if (credential := file.state.credential) is not None and credential.revoked:
-            credentials[credential.credential_id] = credential
-        if (part_type := file.state.part_type) is not None and (file.removals or file.records):
+            listed = credentials.get(credential.credential_id, credential)
+            credentials[credential.credential_id] = _select_credential(listed, credential)
+        if (part_type := file.state.part_type) is not None:
             key = part_type.part_type_id
-            entries.setdefault(key, BackupEntry(part_type=part_type, version=0, digest=None))
-            removals.setdefault(key, []).extend(file.removals)
-            records.setdefault(key, []).extend(file.records)
-        if part_type is not None:
-            channels.setdefault(part_type.part_type_id, []).append(file.state.channel)
-    entries = {
-        k: replace(
-            e,
-            removals=tuple(unite_removals(removals[k])),
-            records=tuple(unite_records(records[k])),
-            channel=select_channel(e, channels.get(k, ())),
-        )
-        for k, e in entries.items()
-    }
+            part_types[key] = max(part_types.get(key, part_type), part_type, key=_get_settings_rank)
+            files_by_id[key].append(file)
+    for key, own_files in sorted(files_by_id.items()):
+        empty = BackupEntry(part_type=part_types[key], version=0, digest=None)
+        entry = _unite_entry(entries.get(key, empty), own_files)
+        if key in entries or entry.has_decisions:
+            entries[key] = entry
     return replace(
         index,
         entries=tuple(entry for key, entry in entries.items() if key not in tombstones),
-        deleted_entries=tuple(
-            e for k, e in entries.items() if k in tombstones and k in indexed_ids
-        ),
+        deleted_entries=tuple(entry for key, entry in entries.items() if key in tombstones),
         tombstones=tuple(tombstones.values()),
         credentials=tuple(credentials.values()),
-        records=tuple(unite_records(cluster_records)),
+        records=_unite_records([*index.records, *cluster_records]),
     )
 
 
-def read_backup(directory: Directory, names: Iterable[str] | None = None) -> BackupIndex:
-    """Return the index with the decisions of `names`, by default all. Hold the backup's lock."""
+def _read_with_decisions(directory: Directory, names: Iterable[str]) -> BackupIndex:
     index = read_backup_index(directory)
-    names = list_decision_files(directory) if names is None else names
     files = (_read_decision_file(directory, name) for name in names)
     # Those of an earlier cluster are in the index, or its restore has undeleted their part types.
     return add_decisions(index, (f for f in files if f.cluster_id == get_cluster_id(index.cluster)))
+
+
+def read_backup(directory: Directory, names: Iterable[str] | None = None) -> BackupIndex:
+    """Return the index with the decisions of `names`, by default all.
+
+    A pass may run meanwhile, since a lease on S3 can lapse. It deletes a file only after it has
+    written the index, so the files are listed before the index is read.
+    """
+    if names is not None:
+        return _read_with_decisions(directory, names)
+    while True:
+        listed_names = list_decision_files(directory)
+        try:
+            return _read_with_decisions(directory, listed_names)
+        except InvalidInputError:
+            if set(listed_names).issubset(list_decision_files(directory)):
+                raise

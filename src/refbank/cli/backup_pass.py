@@ -131,6 +131,13 @@ def _read_channel(client: Client, name: str) -> ChannelState:
         return ChannelState()
 
 
+def _read_cluster_time(client: Client) -> float | None:
+    """Return None for nodes of an earlier release."""
+    with contextlib.suppress(NotFoundError):
+        return client.get_backup_changes("clock").cluster_time
+    return None
+
+
 def _count_lost_removals(client: Client, entry: BackupEntry) -> int:
     """Return how many of the removals of `entry` the cluster lacks."""
     lost = list(entry.removals)
@@ -382,6 +389,7 @@ class BackupPass:
     ) -> BackupIndex:
         """Copy the cluster and replace the index. Fails if `tombstones` are no longer current."""
         client, directory, created_at = self.client, self.directory, time.time()
+        cluster_time = _read_cluster_time(client)
         decision_names, stored = list_decision_files(directory), None
         if has_backup_index(directory):
             stored = read_backup_with_warning(directory, decision_names)
@@ -427,6 +435,7 @@ class BackupPass:
         entries = _map_part_types(copy_unless_current, list(part_types.values()))
         index = BackupIndex(
             created_at=created_at,
+            cluster_time=cluster_time,
             entries=tuple(entries),
             credentials=credentials,
             authority_digest=read_authority_digest(self.config),

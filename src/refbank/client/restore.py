@@ -31,11 +31,13 @@ class RestoreClient:
         query = {"min_first_version": min_first_version}
         return await self._request("POST", "/v1/restore", int, DEFAULT_TIMEOUT_SECONDS, query=query)
 
-    async def record_ancestors(self, lineage: Sequence[Ancestor]) -> ClusterIdentity:
+    async def record_ancestors(
+        self, lineage: Sequence[Ancestor], *, has_later_decisions: bool = False
+    ) -> ClusterIdentity:
         """Complete the restore: the stations and scoring nodes of `lineage` adopt the cluster."""
-        path = "/v1/restore/ancestors"
+        path, query = "/v1/restore/ancestors", {"has_later_decisions": int(has_later_decisions)}
         return await self._request(
-            "PUT", path, ClusterIdentity, DEFAULT_TIMEOUT_SECONDS, message=lineage
+            "PUT", path, ClusterIdentity, DEFAULT_TIMEOUT_SECONDS, message=lineage, query=query
         )
 
     async def restore_credential(self, credential: Credential, reason: str | None = None) -> None:
@@ -110,6 +112,11 @@ class RestoreClient:
     async def restore_head(self, part_type: str, digest: str, channel: ChannelState) -> None:
         path = format_path(part_type, "restore", "head", validate_digest(digest))
         await self._request("PUT", path, int, _COMMIT_TIMEOUT_SECONDS, message=channel)
+
+    async def unite_channel(self, part_type: str, channel: ChannelState) -> Channel:
+        """Take a later policy and a higher `stable`. Suspend `stable` until `resume_promotions`."""
+        path = format_path(part_type, "restore", "channel")
+        return await self._request("PUT", path, Channel, DEFAULT_TIMEOUT_SECONDS, message=channel)
 
     async def resume_promotions(self, part_type: str, protection_revision: int) -> Channel:
         """End a suspension, unless a station has presented a later `protection_revision`."""

@@ -11,7 +11,9 @@ from pathlib import Path
 import msgspec
 
 from refbank.banks.contributions import read_contribution
+from refbank.deployment.recovered_channels import recover_channel
 from refbank.errors import RefbankError, UnavailableError
+from refbank.protocol.channels import ChannelState
 from refbank.protocol.ledger import Contribution, Removal
 from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import Member
@@ -64,6 +66,7 @@ class RecoveredTails:
     unread_node_ids: set[str] = field(default_factory=set)
     incomplete_part_types: list[str] = field(default_factory=list)
     lost_heads: dict[str, Head] = field(default_factory=dict)  # by part type
+    channels: dict[str, ChannelState] = field(default_factory=dict)  # likewise
 
     def encode_values(self) -> dict[str, bytes]:
         """Return the tails' records, in the order in which they must be written."""
@@ -227,6 +230,10 @@ class TailRecovery:
         for name in list(self._catalog.part_types):
             if lost_head := await self._fetch_published_blobs(name, by_node):
                 result.lost_heads[name] = lost_head
+            history = (await self._archives.open_archive(name)).store.history
+            result.channels[name] = await asyncio.to_thread(
+                recover_channel, name, self._catalog, self._node_catalogs.values(), history
+            )
         # That step has copied the entries of versions which only this node's history had.
         own_copies = await self._read_copies(self._peers.member)
         by_id = {item.part_type_id: item for item in self._catalog.part_types.values()}

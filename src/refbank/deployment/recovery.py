@@ -40,7 +40,7 @@ from refbank.server.channels.suspensions import begin_epoch, recover_state
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
 from refbank.server.cluster.audit_records import Attribution, format_subject
-from refbank.server.cluster.backups import decode_backup_state
+from refbank.server.cluster.backups import encode_recovered_state
 from refbank.server.cluster.catalog import (
     CATALOG_FILE_NAME,
     FEATURE_LEVEL_0_6,
@@ -368,19 +368,24 @@ class _Recovery:
         }
 
     def _create_channel_values(
-        self, epoch: int, incomplete_names: Collection[str], old_records: Mapping[str, Record]
+        self, epoch: int, tails: RecoveredTails, old_records: Mapping[str, Record]
     ) -> dict[str, bytes]:
         """Suspend the promotions of the part types whose last decisions may be lost."""
-        values, backups = {}, decode_backup_state(old_records)
-        for name in self._catalog.part_types:
-            state = self._catalog.channels.get(name, ChannelState())
+        update, incomplete_names = (
+            self._catalog.create_update((0, 0)),
+            {*tails.incomplete_part_types},
+        )
+        values = encode_recovered_state({**old_records, **(update.records if update else {})})
+        has_backup = bool(values)
+        for name, state in tails.channels.items():
             if (head := self._catalog.heads.get(name)) is not None:
                 head = msgspec.structs.replace(head, next_version=epoch)
             if name in incomplete_names and self._catalog.feature_level >= FEATURE_LEVEL_0_6:
-                has_backup = backups.has_backup or backups.is_restored
                 state = recover_state(state, head, has_backup=has_backup)
             else:
                 state = begin_epoch(state, head, is_suspended=False)
+            if state.needs_empty_version:
+                values[keys.PENDING + name] = b"1"
             if state != ChannelState():
                 values[keys.CHANNELS + name] = msgspec.json.encode(state)
         return values
@@ -434,7 +439,7 @@ class _Recovery:
             **self._create_audit_values(epoch, lost_node_ids, reason),
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
-            **self._create_channel_values(epoch, {*tails.incomplete_part_types}, old_records),
+            **self._create_channel_values(epoch, tails, old_records),
         }
         result = await self._store.build_store(epoch, values)
 

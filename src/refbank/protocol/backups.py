@@ -38,6 +38,7 @@ class BackupChanges(msgspec.Struct, frozen=True, kw_only=True):
     position: StorePosition
     catalog_revision: int  # changes with each version, part type and audit record
     subjects: tuple[str, ...]  # of the decisions that the follower lacks
+    cluster_time: float | None = None  # None from release 0.6.0
 
 
 class SubjectState(msgspec.Struct, frozen=True, kw_only=True):

@@ -25,11 +25,13 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
 from refbank.server.archive.archive import Archive
+from refbank.server.channels import restored_channels
 from refbank.server.channels.suspensions import begin_epoch
 from refbank.server.cluster import administration, keys
 from refbank.server.cluster.audit_records import format_subject
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
+    FEATURE_LEVEL_0_7,
     Head,
     decode_first_version,
     decode_head,
@@ -46,6 +48,10 @@ _Revision: Any = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 
 class NumberingQuery(msgspec.Struct, frozen=True):
     min_first_version: Version = 1  # from the backup and the caller's clock
+
+
+class AncestorsQuery(msgspec.Struct, frozen=True):
+    has_later_decisions: bool = False  # The restore has had another source than the backup.
 
 
 async def _read_digests(request: web.Request) -> list[str]:
@@ -67,6 +73,7 @@ class RestoreApi:
             Endpoint("POST", path + "/joined-blobs", self.join_blobs, roles, "group"),
             Endpoint("PUT", path + "/packs/{digest}", self.restore_pack, roles, "group"),
             Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
+            Endpoint("PUT", path + "/channel", self.unite_channel, roles, "group"),
             Endpoint("PUT", path + "/protection-revision", self.resume_promotions, roles, "group"),
         ]
 
@@ -90,6 +97,7 @@ class RestoreApi:
         """The last step of a restore. Until then, the cluster is foreign to the lost one's nodes
         and stations, so none of them writes to a part type that is still to be loaded."""
         lineage = await read_message(request, tuple[Ancestor, ...])
+        query = parse_parameters(request.query, AncestorsQuery)
         if not lineage:
             raise InvalidInputError(
                 "the body is an empty list; expected the backup's cluster first"
@@ -106,7 +114,7 @@ class RestoreApi:
             restored = add_ancestors(identity, lineage, time.time_ns() // 10**6)
             if restored == identity or keys.FIRST_VERSION not in snapshot.records:
                 return create_json_response(identity)  # The backup is of this cluster.
-            await self._node.backups.record_restore()
+            await self._node.backups.record_restore(query.has_later_decisions)
             if len(ancestors := restored.ancestors) > _MAX_ANCESTOR_COUNT:
                 # The oldest one relates all the clusters in between.
                 ancestors = (*ancestors[: _MAX_ANCESTOR_COUNT - 1], ancestors[-1])
@@ -196,7 +204,9 @@ class RestoreApi:
             if not version == stable.version <= head.version:
                 raise InvalidInputError(f"stable={stable} is no ancestor of version={head.version}")
         state = msgspec.structs.replace(state, stable=stable, candidate=None, block=None)
-        state = begin_epoch(state, head, is_suspended=False)
+        is_upgraded = await self._node.feature_level.has_level(FEATURE_LEVEL_0_7)
+        state = msgspec.structs.replace(state, policy_sequence=state.policy_order * is_upgraded)
+        state = begin_epoch(state, head, is_suspended=True)
         return {keys.CHANNELS + archive.name: msgspec.json.encode(state)}
 
     async def restore_head(self, request: web.Request) -> web.Response:
@@ -241,6 +251,13 @@ class RestoreApi:
         if name in self._node.catalog.channels:
             await self._node.channels.release_stable(archive)
         return create_json_response(manifest.version)
+
+    async def unite_channel(self, request: web.Request) -> web.Response:
+        state = await read_message(request, ChannelState)
+        await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "restore a channel")
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        snapshot = await restored_channels.unite_channel(archive, state)
+        return create_json_response(snapshot.create_channel("stable"))
 
     async def resume_promotions(self, request: web.Request) -> web.Response:
         """The caller has repeated the decisions of a backup with that `protection_revision`."""

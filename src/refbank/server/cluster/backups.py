@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from refbank.cluster_clock import get_cluster_time
 from refbank.errors import UnavailableError
 from refbank.protocol.backups import (
     BACKUP_WAIT_SECONDS,
@@ -58,6 +59,8 @@ class Follower(msgspec.Struct, frozen=True, kw_only=True):
 class BackupState(msgspec.Struct, frozen=True, kw_only=True):
     has_backup: bool = False
     is_restored: bool = False  # Its data has had a backup, which lacks every new decision.
+    # Until the next complete backup: it may also lack decisions that have no pending record.
+    has_unlisted_decisions: bool = False
     followers: dict[str, Follower] = {}  # by follower ID
 
     def list_registered_ids(self) -> set[str]:
@@ -70,6 +73,18 @@ class BackupState(msgspec.Struct, frozen=True, kw_only=True):
 def decode_backup_state(records: Mapping[str, Record]) -> BackupState:
     record = records.get(keys.BACKUP_STATE)
     return msgspec.json.decode(record.value, type=BackupState) if record else BackupState()
+
+
+def encode_recovered_state(records: Mapping[str, Record]) -> dict[str, bytes]:
+    """Return the state after a recovery, whose `records` may lack pending records, or the state.
+
+    Nothing counts as backed up until a pass has compared the recovered cluster with its backup.
+    """
+    state = decode_backup_state(records)
+    if not (state.has_backup or state.is_restored or keys.HAS_BACKUP in records):
+        return {}
+    state = replace(state, has_backup=False, is_restored=True, has_unlisted_decisions=True)
+    return {keys.BACKUP_STATE: msgspec.json.encode(state)}
 
 
 def decode_pending_records(records: Mapping[str, Record]) -> dict[str, PendingRecord]:
@@ -104,6 +119,12 @@ def list_backup_problems(records: Mapping[str, Record], now: float) -> Iterator[
             )
         elif error:
             yield Problem("backup_failing", location, error)
+    if state.has_unlisted_decisions:
+        message = (
+            "a recovery or an old data directory may have added decisions that no backup has, so "
+            "run `refbank backup`"
+        )
+        yield Problem("decisions_not_backed_up", "cluster", message)
     by_subject, has_follower = defaultdict(list), bool(state.list_registered_ids())
     is_tracked = state.has_backup or state.is_restored
     for record in decode_pending_records(records).values() if is_tracked else ():
@@ -147,11 +168,18 @@ class Backups:
             snapshot = await self._coordinator.transact(reads=_POSITION_KEYS)
         return _decode_store_position(snapshot)
 
-    async def record_restore(self) -> None:
+    async def _mark_catalog(self) -> None:
+        """Every storage node keeps the catalog, so a recovery knows this without the old store."""
+        if not (await self._coordinator.transact(reads=[keys.HAS_BACKUP])).records:
+            await self._coordinator.write_catalog({keys.HAS_BACKUP: 0}, {keys.HAS_BACKUP: b"1"})
+
+    async def record_restore(self, has_later_decisions: bool = False) -> None:
         """Report the decisions from now on. The earlier ones are those of the restore."""
+        await self._mark_catalog()
+        state = BackupState(is_restored=True, has_unlisted_decisions=has_later_decisions)
         await self._coordinator.transact(
             conditions={keys.BACKUP_STATE: 0},
-            puts={keys.BACKUP_STATE: msgspec.json.encode(BackupState(is_restored=True))},
+            puts={keys.BACKUP_STATE: msgspec.json.encode(state)},
             deletes=[keys.PENDING_DECISIONS],
         )
 
@@ -192,6 +220,7 @@ class Backups:
         pending = decode_pending_records(snapshot.records).values()
         return BackupChanges(
             position=_decode_store_position(snapshot),
+            cluster_time=get_cluster_time(),
             catalog_revision=max(map(snapshot.get_revision, _CHANGE_KEYS)),
             subjects=tuple(
                 {r.decision.subject for r in pending if follower_id not in r.backup_ids}
@@ -239,10 +268,11 @@ class Backups:
                 break
 
         def record_completion(state: BackupState, _: int) -> BackupState:
-            state = replace(state, has_backup=True)
+            state = replace(state, has_backup=True, has_unlisted_decisions=False)
             return state if confirmation.follower_id else state.omit_down_followers()
 
         if subject is None:
+            await self._mark_catalog()
             await self._update_state(record_completion)
 
     async def wait_until_backed_up(

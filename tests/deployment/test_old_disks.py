@@ -1,8 +1,6 @@
 """What a restore repeats of an old disk's split removals."""
 
-from types import SimpleNamespace
-
-from refbank.deployment.old_removals import _exclude_parts
+from refbank.deployment.old_disks import _exclude_parts
 from refbank.protocol.ledger import (
     PARTIAL_RETRACTION_AUTHOR,
     PARTIAL_WITHDRAWAL_PREFIX,
@@ -13,7 +11,7 @@ from refbank.protocol.removals import convert_to_stored, unite_removals
 
 
 def replace_parts(items):
-    removals = _exclude_parts(unite_removals(items), SimpleNamespace(removals=()))
+    removals = _exclude_parts(unite_removals(items), ())
     return list(map(convert_to_stored, removals))
 
 

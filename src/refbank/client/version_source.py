@@ -27,7 +27,12 @@ from refbank.protocol.confirmations import get_confirmed_digest, verify_confirma
 from refbank.protocol.connection import Connection, format_path
 from refbank.protocol.failover import select_error
 from refbank.protocol.heads import InvalidHeadError, read_head_key, read_statement, verify_head
-from refbank.protocol.identity import get_cluster_id
+from refbank.protocol.identity import (
+    IDENTITY_PROOF_PATH,
+    IdentityProof,
+    get_cluster_id,
+    verify_identity_proof,
+)
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.node_health import Probe
 from refbank.protocol.part_type_ids import matches_id
@@ -224,11 +229,34 @@ class ClusterVersionSource:
         self._record_failure(url, failure)
         raise failure
 
-    def _proves_replacement(self, error: RefbankError) -> bool:
-        """Any node can replay an earlier cluster's signed identity, but not a later one's."""
+    async def _proves_replacement(self, url: str, error: RefbankError) -> bool:
+        """Any node can replay an earlier cluster's signed identity, but not a later one's.
+
+        A clock may have been wrong, so one that seems earlier can still prove that it is live.
+        """
         own = self._connection.cluster.identity
         other = error.signed_identity if isinstance(error, ForeignNodeError) else None
-        return own is not None and other is not None and other.started_at_ms > own.started_at_ms
+        if own is None or other is None:
+            return False
+        if other.started_at_ms > own.started_at_ms:
+            return True
+        if any(ancestor.cluster_id == other.cluster_id for ancestor in own.ancestors):
+            return False
+        transport, nonce = self._connection.create_unguarded_transport(), secrets.token_hex(16)
+        try:
+            proof = await transport.request_json(
+                url,
+                "GET",
+                IDENTITY_PROOF_PATH,
+                IdentityProof,
+                query={"nonce": nonce},
+                timeout_seconds=_RESPONSE_SECONDS,
+            )
+        except (RefbankError, ValueError):
+            return False
+        finally:
+            await transport.close()
+        return verify_identity_proof(read_head_key(self._connection.token), nonce, other, proof)
 
     async def _find_current_head(self, urls: list[str]) -> _Answer:
         """Return the first recently confirmed answer, or else the newest one.
@@ -237,12 +265,13 @@ class ClusterVersionSource:
         one timeout and not one for each node. A refusal or another cluster's answer makes a station
         stop using its replica, so it counts only from a majority of the endpoints: a plant's node
         may be outdated or untrusted. A minority's ForeignClusterError is a NodeUnreachableError.
-        Without a recently confirmed answer, one signed identity of a later cluster is enough,
+        Without a recently confirmed answer, one proof of a replacing cluster is enough,
         and a newer head that fails verification is an error.
         """
         answers: list[_Answer] = []
         errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
         refusals: dict[str, RefbankError] = {}
+        foreign_errors: dict[str, RefbankError] = {}
         tasks: dict[asyncio.Task[_Answer], str] = {}
         try:
             while urls or tasks:
@@ -260,7 +289,7 @@ class ClusterVersionSource:
                         refusals[url] = error
                         errors.append(UnavailableError(f"{url} refused the request: {error}"))
                     except ForeignClusterError as error:
-                        refusals[url] = ForeignClusterError(str(error))
+                        refusals[url], foreign_errors[url] = ForeignClusterError(str(error)), error
                         errors.append(error)
                     except RefbankError as error:
                         errors.append(error)
@@ -272,9 +301,10 @@ class ClusterVersionSource:
             for task in tasks:
                 task.cancel()
         if any(answer.age_seconds < _STALE_SECONDS for answer in answers):
-            errors.clear()
-        if proof := next(filter(self._proves_replacement, errors), None):
-            raise ForeignClusterError(str(proof))
+            errors, foreign_errors = [], {}
+        for url, failure in foreign_errors.items():
+            if await self._proves_replacement(url, failure):
+                raise ForeignClusterError(str(failure))
         newest_version = max((answer.head.version for answer in answers), default=-1)
         for failure in errors:
             if isinstance(failure, InvalidHeadError) and failure.claimed_version > newest_version:

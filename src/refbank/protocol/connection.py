@@ -104,6 +104,10 @@ class Connection:
         self._holder_urls: dict[str, str] = {}  # of unfinished uploads, by upload ID
         self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
 
+    def create_unguarded_transport(self) -> Transport:
+        """Return one that also accepts another cluster's responses. The caller closes it."""
+        return Transport(self._create_authorization, self.transport.ca_certificate)
+
     def _create_authorization(self, url: str) -> dict[str, str]:
         """A plant's node, also one that a route names as a replica, could misuse a whole token."""
         is_trusted = url in self._trust.trusted_urls

@@ -3,9 +3,9 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -16,6 +16,7 @@ from refbank.protocol.signatures import SigningKey, verify_signature
 
 CLUSTER_HEADER = "Refbank-Cluster"  # in each response: the node's ClusterIdentity as JSON
 CLUSTER_ID_HEADER = "Refbank-Cluster-Id"  # in a request: a node of another cluster refuses it
+IDENTITY_PROOF_PATH = "/v1/identity-proof"
 
 T = TypeVar("T")
 Relation = Literal["same", "descendant", "foreign"]
@@ -159,6 +160,34 @@ def verify_identity(public_key: str, cluster_header: str) -> bool:
     identity = _decode_identity(cluster_header, _SignedIdentity)
     message = _encode_lineage(identity)
     return any(verify_signature(public_key, "lineage", message, s) for s in identity.signatures[:4])
+
+
+class IdentityProofQuery(msgspec.Struct, frozen=True, kw_only=True):
+    nonce: Annotated[str, msgspec.Meta(max_length=64)]
+
+
+class IdentityProof(msgspec.Struct, frozen=True, kw_only=True):
+    """The cluster had a quorum after the nonce was drawn. No node can replay that."""
+
+    signatures: tuple[str, ...]  # one for each key that issues valid tokens
+
+
+def _encode_proof(nonce: str, identity: ClusterIdentity) -> bytes:
+    return msgspec.json.encode([nonce, identity.cluster_id])
+
+
+def sign_identity_proof(
+    keys: Iterable[SigningKey], nonce: str, identity: ClusterIdentity
+) -> IdentityProof:
+    message = _encode_proof(nonce, identity)
+    return IdentityProof(signatures=tuple(key.sign_message("identity", message) for key in keys))
+
+
+def verify_identity_proof(
+    public_key: str, nonce: str, identity: ClusterIdentity, proof: IdentityProof
+) -> bool:
+    message = _encode_proof(nonce, identity)
+    return any(verify_signature(public_key, "identity", message, s) for s in proof.signatures[:2])
 
 
 def encode_identity(identity: ClusterIdentity, signatures: Sequence[str] = ()) -> str:

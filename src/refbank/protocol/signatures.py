@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 # Signed with each message, so that a signature for one purpose is invalid for every other.
 Purpose = Literal[
+    "identity",
     "token",
     "audience",
     "head",

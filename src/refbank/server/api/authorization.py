@@ -11,6 +11,7 @@ from refbank.protocol.credentials import (
     may_access_part_type,
 )
 from refbank.protocol.endpoint_trust import SCORING_URLS_PATH
+from refbank.protocol.identity import IDENTITY_PROOF_PATH
 from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.console import PAGE_FILES
@@ -37,7 +38,14 @@ _NODE_PROBLEM_KINDS = (
 )
 OWN_CREDENTIAL_PATH = "/v1/own-credential"
 _FILTERED_PATHS = frozenset(
-    {"/v1/part-types", "/v1/status", OWN_CREDENTIAL_PATH, SCORING_URLS_PATH, SHARD_SCORES_PATH}
+    {
+        "/v1/part-types",
+        "/v1/status",
+        OWN_CREDENTIAL_PATH,
+        SCORING_URLS_PATH,
+        SHARD_SCORES_PATH,
+        IDENTITY_PROOF_PATH,
+    }
 ).union(PAGE_FILES)
 RELAYED_REPORT_PATH = PART_TYPE + "/replica/reports/{station_id}"
 _STATION_PATHS = RELAYED_REPORT_PATH, PART_TYPE + "/replica/outage-checks"
@@ -45,6 +53,7 @@ _STATION_PATHS = RELAYED_REPORT_PATH, PART_TYPE + "/replica/outage-checks"
 _SCORING_PATHS = frozenset(
     {
         SHARD_SCORES_PATH,
+        IDENTITY_PROOF_PATH,
         PART_TYPE + "/replica/head",
         PART_TYPE + "/replica/blobs/{digest}",
         PART_TYPE + "/replica/removed-rows",

@@ -1,20 +1,27 @@
 """The cluster holds later copies of a withdrawn or retracted defect, and lists earlier ones."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from refbank import Station
-from refbank.errors import HeldForReviewError, InvalidInputError, NotFoundError
+from refbank.errors import ConflictError, HeldForReviewError, InvalidInputError, NotFoundError
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.ledger import ContributionQuery
+from refbank.protocol.removed_rows import RemovalPosition, RemovedRowsStatement, sign_removed_rows
 from refbank.protocol.withdrawals import RowSelection
+from refbank.replication.removed_row_list import RemovedRowList
+from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review import removed_rows
-from refbank.server.review.copy_rule import find_neighbors
+from refbank.server.review.copy_rule import list_neighbors
+from refbank.server.review.removed_outliers import OutlierScan
 from refbank.server.review.removed_rows import RemovedContribution, RemovedRows
 from refbank.simulation.mixture import PROFILES, Mixture
+from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
 from refbank.testing.waiting import wait_until
 
 DEFECT = 9 * np.eye(1, 16, dtype=np.float32)
@@ -90,7 +97,7 @@ def test_earlier_copies_are_listed_until_each_is_removed_or_kept(bank, removal):
     assert bank.list_copies() == {}
     bank.remove_defect(removed_id, removal)
     copies = bank.list_copies()
-    assert list(copies) == [first_id, second_id]
+    assert list(copies) == [first_id, own_id, second_id]
     copy = copies[first_id]
     assert (copy.vector_id, copy.row_index, copy.station_id) == (2000, 0, "b")
     assert (copy.removed_vector_id, copy.removed_station_id) == (2153, "a")
@@ -102,7 +109,7 @@ def test_earlier_copies_are_listed_until_each_is_removed_or_kept(bank, removal):
     assert bank.client.keep_near_copies(bank.name, first_id, reason="normal") == [copy]
     assert bank.client.keep_near_copies(bank.name, first_id, reason="normal") == []
     bank.remove_defect(second_id, removal)
-    assert list(bank.list_copies()) == [own_id]  # It is another station's than that removal.
+    assert list(bank.list_copies()) == [own_id]
     wait_until(lambda: own_id in bank.describe_problem())
     bank.remove_defect(own_id, removal)
     assert bank.list_copies() == {}
@@ -161,17 +168,164 @@ async def test_a_copy_is_held_before_the_retraction_is_published(nodes, create_r
         await submit_rows("b", defect)
 
 
-def test_a_bulk_retraction_does_not_displace_a_withdrawn_defect(monkeypatch):
-    monkeypatch.setattr(removed_rows, "_MAX_ROW_COUNT", 16)
+def find_removed_rows(rows, live_rows, **options):
+    """Return RemovedRows for the retraction of all `rows`."""
+    outliers = OutlierScan().scan_rows(IdRanges([0, len(rows)]), 0, rows.__getitem__, live_rows)
+    vector_ids = np.flatnonzero(outliers.contains_ids(np.arange(len(rows)))).tolist()
+    removals = [RemovedContribution("a", vector_ids, True)]
+    return RemovedRows(removals, rows.__getitem__, live_rows, **options)
+
+
+@pytest.mark.parametrize("index", [0, 3000, 4999])
+def test_a_defect_is_found_anywhere_among_more_removed_rows_than_fit_in_memory(monkeypatch, index):
+    monkeypatch.setattr(removed_rows, "_MAX_BLOCK_ROW_COUNT", 512)
     rng = np.random.default_rng(0)
-    live_rows, faulty_rows = rng.standard_normal((2, 500, 16), np.float32)
-    rows = np.concatenate([100 * faulty_rows, DEFECT])
-    removals = [
-        RemovedContribution("faulty", range(500), True),
-        RemovedContribution("a", [500], False),
+    rows = 100 * rng.standard_normal((5000, 16), np.float32)
+    rows[index], live_rows = DEFECT, rng.standard_normal((500, 16), np.float32)
+    copies = find_removed_rows(rows, live_rows).find_copies(UPLOAD, DEFECT, live_rows[:0])
+    assert f"vector_id={index} " in copies.reason
+
+
+def test_each_published_removed_row_is_scanned_once():
+    rows = np.concatenate([np.random.default_rng(0).standard_normal((600, 16)), DEFECT])
+    scan, read_vectors = OutlierScan(), Mock(side_effect=rows.astype(np.float32).__getitem__)
+    for stop in (550, 601, 601):
+        outliers = scan.scan_rows(IdRanges([500, stop]), 590, read_vectors, rows[:500])
+    assert [len(call.args[0]) for call in read_vectors.call_args_list] == [50, 51, 11]
+    assert outliers.contains_ids(np.array([600])).all()
+
+
+def test_over_a_thousand_later_retractions_hide_no_copy(bank):
+    copy_id = bank.publish_rows("b", bank.sample_defective_part())
+    bank.remove_defect(bank.publish_rows("a", bank.sample_defective_part()), "retraction")
+
+    def submit_rows(sequence, rows):
+        options = {"station_id": "bulk", "sequence": sequence, "timeout_seconds": 600}
+        return bank.client.submit_contribution(bank.name, rows, skip_review=True, **options)
+
+    with ThreadPoolExecutor(16) as pool:
+        receipts = list(pool.map(submit_rows, range(1030), bank.sample_rows(1030)[:, None]))
+    ids = [receipt.contribution_id for receipt in receipts]
+    bank.client.retract_contributions(bank.name, ids, reason="a dirty lens")
+    bank.client.wait_until_retracted(bank.name, ids)
+    assert list(bank.list_copies()) == [copy_id]
+    with pytest.raises(HeldForReviewError):  # although the listed copy is in the bank
+        bank.publish_rows("c", bank.sample_defective_part())
+
+
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_no_part_passes_on_a_listed_copy_until_it_is_kept(bank, tmp_path, scoring):
+    def inspect_part(part):
+        return line.inspect_part(part, timeout_seconds=120)
+
+    def sample_part(row_count=50):
+        return bank.sample_rows(row_count)
+
+    options = {"station_id": "line", "state_directory": tmp_path, "scoring": scoring}
+    with Station(bank.client, bank.name, **options) as line:
+        line.wait_until_ready()
+        line.calibrate_threshold([sample_part() for _ in range(19)], 0.05, allow_young_bank=True)
+        good = bank.client.export_vectors(bank.name)[:50]
+        defect = np.concatenate([2 * DEFECT, good[1:]])
+        copy_id = bank.publish_rows("b", np.concatenate([defect[:1] + 0.01, sample_part(200)]))
+        removed_id = bank.publish_rows("a", np.concatenate([defect[:1], sample_part(200)]))
+        wait_until(lambda: inspect_part(defect).outcome == "pass")
+        bank.remove_defect(removed_id, "withdrawal")
+        version = bank.client.get_manifest(bank.name).version
+        wait_until(lambda: (v := inspect_part(defect)).version == version and v.outcome != "pass")
+        assert inspect_part(defect).reason.startswith(REFUSAL_PREFIX)
+        assert inspect_part(good).outcome == "pass"
+        wait_until(lambda: bank.client.score_patches(bank.name, defect).is_removed[0])
+        assert bank.client.keep_near_copies(bank.name, copy_id, reason="a normal edge")
+        wait_until(lambda: inspect_part(defect).outcome == "pass")
+
+
+def test_a_list_from_before_a_decision_changes_neither_set():
+    def add_list(rows, revision, **bounds):
+        position = RemovalPosition(
+            cluster_id="c",
+            part_type_id="p",
+            epoch=str(revision),
+            revision=revision,
+            retracted_version=1,
+        )
+        statement = RemovedRowsStatement(
+            position=position, digest=IdRanges().digest, clean_version=1, **bounds
+        )
+        return RemovedRowList.decode(
+            rows.add_list(sign_removed_rows([], statement), IdRanges()).encode()
+        )
+
+    rows = add_list(RemovedRowList(), 3, copy_bounds=(5, 6), kept_bounds=(6, 7))
+    for revision, copy_bounds in [(2, (5, 7)), (1, ())]:  # as after restores
+        rows = add_list(rows, revision, copy_bounds=copy_bounds)
+        assert rows.guarded_ranges.bounds.tolist() == [5, 6]
+        assert rows.may_be_in_version(rows.position.lineage, 9)
+
+
+def test_only_the_copies_that_the_reviewer_has_seen_are_kept(bank, shared_cluster):
+    defects = np.concatenate([DEFECT, np.roll(DEFECT, 1)])
+    copy_id = bank.publish_rows("b", np.concatenate([defects + 0.01, bank.sample_rows(200)]))
+    removed_ids = [
+        bank.publish_rows("a", np.concatenate([row[None], bank.sample_rows(200)]))
+        for row in defects
     ]
-    removed = RemovedRows(removals, rows.__getitem__, live_rows)
-    assert "vector_id=500" in removed.find_copies(UPLOAD, DEFECT, live_rows[:0]).reason
+    bank.remove_defect(removed_ids[0], "withdrawal")
+    (seen,) = bank.client.list_near_copies(bank.name)
+    bank.remove_defect(removed_ids[1], "withdrawal")
+    _, unseen = shared_cluster.create_client().list_near_copies(bank.name)
+    with pytest.raises(ConflictError, match="has grown"):
+        shared_cluster.create_client().keep_near_copies(bank.name, copy_id, reason="an edge")
+    assert bank.client.keep_near_copies(bank.name, copy_id, reason="an edge") == [seen]
+    assert bank.client.list_near_copies(bank.name) == [unseen]
+    options = {"reason": "another edge", "vector_ids": [unseen.vector_id]}
+    assert shared_cluster.create_client().keep_near_copies(bank.name, copy_id, **options)
+    entries = bank.client.list_audit_entries(bank.name, action="kept_copies")
+    assert [entry.reason for entry in entries] == ["an edge", "another edge"]
+
+
+def test_an_approval_asks_again_if_the_held_upload_has_a_copy_of_a_later_removal(bank):
+    removed_id = bank.publish_rows("a", bank.sample_defective_part())
+    with pytest.raises(HeldForReviewError):
+        bank.publish_rows("b", 1000 * bank.sample_rows(100))
+    with pytest.raises(HeldForReviewError, match="earlier upload") as info:
+        bank.publish_rows("b", bank.sample_defective_part())
+    bank.remove_defect(removed_id, "withdrawal")
+    with pytest.raises(ConflictError, match="withdrawn vector_id=2000"):
+        bank.client.approve_contribution(bank.name, info.value.contribution_id)
+    assert "vector_id=2000" in bank.client.list_held_contributions(bank.name)[1].reason
+    assert bank.client.list_audit_entries(bank.name, action="approval") == []
+    bank.client.approve_contribution(bank.name, info.value.contribution_id)
+    assert len(bank.client.list_audit_entries(bank.name, action="approval")) == 1
+
+
+async def test_an_upload_is_screened_again_after_a_removal_is_published(
+    nodes, create_rows, monkeypatch
+):
+    async def submit_rows(station_id, rows):
+        query = ContributionQuery(station_id=station_id, sequence=1)
+        return await nodes[0].ingest.submit_contribution(query, rows)
+
+    async def remove_defect_first(*arguments):
+        monkeypatch.setattr(Ingest, "_write_blob", write_blob)
+        await nodes[0].retract_contribution(receipt)
+        await nodes[0].publish_version()
+        return await write_blob(*arguments)
+
+    await submit_rows("seed", create_rows(500, 1))
+    receipt = await submit_rows("a", defect := 10 * create_rows(1, 2))
+    await nodes[0].publish_version()
+    write_blob = Ingest._write_blob
+    monkeypatch.setattr(Ingest, "_write_blob", remove_defect_first)
+    with pytest.raises(HeldForReviewError, match="retracted vector_id=500"):
+        await submit_rows("b", defect)
+
+
+def test_the_copies_of_a_retired_part_type_are_not_listed_as_none(bank):
+    bank.remove_defect(bank.publish_rows("a", bank.sample_defective_part()), "retraction")
+    bank.client.retire_part_type(bank.name, reason="the lines have stopped")
+    with pytest.raises(ConflictError, match="retired"):
+        bank.list_copies()
 
 
 @pytest.mark.parametrize("profile", PROFILES)
@@ -179,9 +333,7 @@ def test_only_the_defect_of_a_mostly_healthy_contribution_has_copies(profile):
     mixture = Mixture(profile, 0)
     live_rows, healthy_rows = mixture.sample_patches(2000, 0, 0), mixture.sample_patches(4000, 2, 0)
     rows = np.concatenate([mixture.sample_image(1, 0, 5), mixture.sample_patches(2000, 1, 1)])
-    removed = RemovedRows(
-        [RemovedContribution("a", range(len(rows)), True)], rows.__getitem__, live_rows
-    )
+    removed = find_removed_rows(rows, live_rows)
     copies = rows[:5] + 0.002
     found = removed.find_copies(UPLOAD, np.concatenate([copies, healthy_rows]), live_rows[:0]).rows
     assert len(found) > 0
@@ -193,8 +345,7 @@ def test_only_the_earlier_copies_of_a_removed_parts_defect_are_listed(profile):
     mixture = Mixture(profile, 0)
     rows = mixture.sample_image(1, 0, 5)
     live_rows = np.concatenate([rows[:5] + 0.002, mixture.sample_patches(3000, 0, 0)])
-    removals = [RemovedContribution("a", range(len(rows)), True)]
-    removed = RemovedRows(removals, rows.__getitem__, live_rows, may_have_copies=True)
+    removed = find_removed_rows(rows, live_rows, may_have_copies=True)
     assert set() < set(removed.find_earlier_copies(live_rows)) <= set(range(5))
 
 
@@ -209,23 +360,9 @@ def test_ordinary_rows_of_a_large_upload_are_not_compared_with_all_removed_rows(
     rng = np.random.default_rng(0)
     live_rows, faulty_rows = rng.standard_normal((2, 4000, 16), np.float32)
     rows = np.concatenate([DEFECT, 100 * faulty_rows])
-    removed = RemovedRows(
-        [RemovedContribution("a", range(len(rows)), True)], rows.__getitem__, live_rows
-    )
-    monkeypatch.setattr(removed_rows, "find_neighbors", spy := Mock(wraps=find_neighbors))
+    removed = find_removed_rows(rows, live_rows)
+    monkeypatch.setattr(removed_rows, "list_neighbors", spy := Mock(wraps=list_neighbors))
     uploaded_rows = np.concatenate([rng.standard_normal((20_000, 16), np.float32), DEFECT])
     assert np.array_equal(removed.find_copies(UPLOAD, uploaded_rows, rows[:0]).rows, DEFECT)
     distance_count = sum(len(call.args[0]) * len(call.args[1]) for call in spy.call_args_list)
     assert distance_count < len(uploaded_rows) * len(rows) / 4
-
-
-@pytest.mark.parametrize("dimension", [1, 4])
-def test_few_dimensions_do_not_multiply_the_removed_rows_that_are_searched(dimension):
-    def count_read_rows(dimension):
-        rng = np.random.default_rng(0)
-        read_vectors = Mock(side_effect=lambda ids: np.zeros((len(ids), dimension), np.float32))
-        live_sample = rng.standard_normal((100, dimension), np.float32)
-        RemovedRows([RemovedContribution("a", range(2**21), True)], read_vectors, live_sample)
-        return len(read_vectors.call_args.args[0])
-
-    assert 0 < count_read_rows(dimension) <= count_read_rows(64)

@@ -18,7 +18,7 @@ from refbank.cli.options import (
     open_client,
 )
 from refbank.cli.output import print_json, print_records
-from refbank.cli.selection import OptionalPartTypeArgument, list_part_type_names
+from refbank.cli.selection import OptionalPartTypeArgument
 from refbank.client.sync_client import Client
 from refbank.errors import RefbankError
 from refbank.protocol.reviews import NearCopy
@@ -47,14 +47,21 @@ def _print_copies(copies: Sequence[tuple[str, NearCopy]], as_json: bool) -> None
         )
 
 
+def _list_active_names(client: Client) -> list[str]:
+    part_types = client.list_part_types(from_quorum=True)
+    if retired := [item.name for item in part_types if item.is_retired]:
+        print(f"note: retired part types are not searched: {', '.join(retired)}", file=sys.stderr)
+    return [item.name for item in part_types if not item.is_retired]
+
+
 def list_near_copies(
     part_type: OptionalPartTypeArgument = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """List other stations' earlier near copies of removed rows, which may be the same defect."""
+    """List earlier near copies of removed rows, which may be the same defect."""
     with open_client(config) as client:
-        names = list_part_type_names(client, part_type)
+        names = [part_type] if part_type is not None else _list_active_names(client)
         copies = [(name, copy) for name in names for copy in client.list_near_copies(name)]
     _print_copies(copies, as_json)
 
@@ -63,12 +70,20 @@ def keep_near_copies(
     part_type: PartTypeArgument,
     contribution_id: Annotated[str, typer.Argument(help="ID from `refbank review copies`.")],
     reason: RequiredReasonOption,
+    vector_ids: Annotated[
+        list[int] | None,
+        typer.Argument(
+            help="The rows that you have reviewed.", show_default="all, unless the list has grown"
+        ),
+    ] = None,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
-    """Record that a contribution's near copies are normal. They stay, and are no longer listed."""
+    """Record that a contribution's near copies are normal. Parts may then pass on them."""
     with open_client(config) as client:
-        copies = client.keep_near_copies(part_type, contribution_id, reason=reason)
+        copies = client.keep_near_copies(
+            part_type, contribution_id, reason=reason, vector_ids=vector_ids or None
+        )
     _print_copies([(part_type, copy) for copy in copies], as_json)
 
 
@@ -83,7 +98,7 @@ def warn_of_near_copies(client: Client, part_types: Iterable[str]) -> None:
             continue
         if station_ids := sorted({copy.station_id for copy in copies}):
             print(
-                f"warning: {name} still has near copies of removed rows, so the same defect may "
-                f"pass. They come from {', '.join(station_ids)}; {advice}",
+                f"warning: {name} has near copies of removed rows, which await a review. "
+                f"They come from {', '.join(station_ids)}; {advice}",
                 file=sys.stderr,
             )

@@ -91,6 +91,9 @@ class RemovedRowsStatement(msgspec.Struct, frozen=True, kw_only=True):
     # The newest removals that no version records. Vector IDs would not suffice to repeat them,
     # since a cluster that has gone back in time unnoticed issues those again.
     unpublished: SignedRemovals | None = None
+    # The `IdRanges.bounds` of the near copies that await a review, and of the kept ones.
+    copy_bounds: tuple[int, ...] = ()
+    kept_bounds: tuple[int, ...] = ()
 
 
 class SignedRemovedRows(msgspec.Struct, frozen=True, kw_only=True):

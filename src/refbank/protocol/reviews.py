@@ -106,7 +106,7 @@ class NoveltyRanking(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class NearCopy(msgspec.Struct, frozen=True, kw_only=True):
-    """A live row that another station contributed before the removal of a row very like it."""
+    """A live row that a station contributed before the removal of a row very like it."""
 
     vector_id: int
     contribution_id: str
@@ -115,6 +115,10 @@ class NearCopy(msgspec.Struct, frozen=True, kw_only=True):
     removed_vector_id: int
     removed_station_id: str
     distance: float  # between the two rows
+
+
+class KeepRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    vector_ids: list[int]  # of the listed copies that the reviewer has seen
 
 
 class RejectionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

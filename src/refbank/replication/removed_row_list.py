@@ -25,6 +25,8 @@ class StoredRemovedRows(msgspec.Struct, frozen=True, kw_only=True):
     signed_ranges: bytes
     other_ranges: bytes
     positions: tuple[RemovalPosition, ...] = ()
+    copy_bounds: tuple[int, ...] = ()
+    kept_bounds: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -39,12 +41,15 @@ class RemovedRowList:
     ranges: IdRanges = field(default_factory=IdRanges)  # the union of all lists and notices
     # For each recent lineage, the position up to which `ranges` has every removal.
     positions: tuple[RemovalPosition, ...] = ()
+    copies: IdRanges = field(default_factory=IdRanges)  # listed, but neither kept nor in `ranges`
+    kept: IdRanges = field(default_factory=IdRanges)
 
     @classmethod
     def decode(cls, stored: StoredRemovedRows) -> RemovedRowList:
         signed_ranges = IdRanges.decode(stored.signed_ranges)
         ranges = signed_ranges | IdRanges.decode(stored.other_ranges)
-        rows = cls(stored.signed, signed_ranges, ranges, stored.positions)
+        copies, kept = IdRanges(stored.copy_bounds), IdRanges(stored.kept_bounds)
+        rows = cls(stored.signed, signed_ranges, ranges, stored.positions, copies, kept)
         return rows._add_position(rows.position) if rows.position else rows
 
     def encode(self) -> StoredRemovedRows:
@@ -53,6 +58,8 @@ class RemovedRowList:
             signed_ranges=self.signed_ranges.encode(),
             other_ranges=(self.ranges - self.signed_ranges).encode(),
             positions=self.positions,
+            copy_bounds=tuple(self.copies.bounds.tolist()),
+            kept_bounds=tuple(self.kept.bounds.tolist()),
         )
 
     @functools.cached_property
@@ -63,10 +70,10 @@ class RemovedRowList:
     def position(self) -> RemovalPosition | None:
         return None if self.statement is None else self.statement.position
 
-    @property
+    @functools.cached_property
     def guarded_ranges(self) -> IdRanges:
         """The rows that no pass may depend on."""
-        return self.ranges
+        return self.ranges | self.copies
 
     def get_revision(self, lineage: Lineage) -> int | None:
         """Return up to which revision of `lineage` it has every removal; None if it has no list."""
@@ -116,6 +123,7 @@ class RemovedRowList:
         return (
             (statement := self.statement) is None
             or statement.clean_version is None
+            or bool(self.copies)
             or version < statement.clean_version
             or statement.position.lineage != lineage
             or self._has_lost_removals
@@ -139,5 +147,15 @@ class RemovedRowList:
             ranges = self.ranges  # Search views are cached by the identity of this object.
         is_equal = ranges.digest == signed_ranges.digest
         signed_ranges = ranges if is_equal else signed_ranges
-        rows = replace(self, signed=signed, signed_ranges=signed_ranges, ranges=ranges)
+        kept, copies = self.kept | IdRanges(statement.kept_bounds), self.copies
+        if copies or statement.copy_bounds:
+            copies = (copies | IdRanges(statement.copy_bounds)) - kept - ranges
+        rows = replace(
+            self,
+            signed=signed,
+            signed_ranges=signed_ranges,
+            ranges=ranges,
+            copies=copies,
+            kept=kept,
+        )
         return rows._add_position(new)

@@ -221,10 +221,6 @@ class Node:
             self.peers, placement, config.data_directory
         )
         self._screens = Screens(self.scoring.score_bank)
-        self.earlier_copies = EarlierCopies(
-            self.archives, self.scoring.score_bank, self.station_reports.is_collector
-        )
-        self.reporter.add_problem_source(self.earlier_copies.list_problems)
         self.receipt_signer = ReceiptSigner(self.keyring.get_signing_key)
         self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
@@ -234,6 +230,13 @@ class Node:
         )
         self.records = PartTypeRecords(self.feature_level)
         self.cluster_records = ClusterRecords(self.coordinator, config.data_directory)
+        self.earlier_copies = EarlierCopies(
+            self.archives,
+            self.scoring.score_bank,
+            self.station_reports.is_collector,
+            self.records.add_records,
+        )
+        self.reporter.add_problem_source(self.earlier_copies.list_problems)
         self.audit_log = AuditLog(self.records, self.cluster_records)
         self.evaluation_sets = EvaluationSets(self.records, self.scoring)
         self.registrations = Registrations(self.records)
@@ -403,7 +406,7 @@ class Node:
                 run_periodically(self.removals.repeat_all_removals, 0.5),
                 run_periodically(functools.partial(repeat_lost_revocations, self.coordinator), 1.0),
                 run_periodically(self.feature_level.record_level, 1.0),
-                run_periodically(self.earlier_copies.update_problems, COPY_CHECK_SECONDS),
+                run_periodically(self.earlier_copies.start_searches, COPY_CHECK_SECONDS),
                 run_periodically(self.backups.maintain_records, MAINTENANCE_INTERVAL_SECONDS),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._promoter.follow_catalog, 60.0, changed),

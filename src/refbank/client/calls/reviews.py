@@ -3,8 +3,11 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 from collections.abc import Sequence
 from typing import Any
+
+import numpy as np
 
 from refbank.client.calls.base import create_message, encode_reason
 from refbank.client.calls.ledger import (
@@ -29,6 +32,7 @@ from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import BulkRetractionRequest
 from refbank.protocol.reviews import (
     HeldContribution,
+    KeepRequest,
     NearCopy,
     NoveltyQuery,
     NoveltyRanking,
@@ -39,6 +43,11 @@ _BULK_TIMEOUT_SECONDS = 120.0
 
 
 class ReviewCalls(LedgerCalls):
+    @functools.cached_property
+    def _listed_copies(self) -> dict[str, list[NearCopy]]:
+        """The last result of `list_near_copies`, by part type."""
+        return {}
+
     async def list_held_contributions(
         self,
         part_type: str,
@@ -70,12 +79,14 @@ class ReviewCalls(LedgerCalls):
     async def list_near_copies(
         self, part_type: str, *, timeout_seconds: float = _BULK_TIMEOUT_SECONDS
     ) -> list[NearCopy]:
-        """Return other stations' earlier copies of the rows that published removals have removed.
+        """Return the earlier copies of removed rows, which the removal guard ignores too.
 
         Withdraw those that show the same defect, and call `keep_near_copies` for the others.
         """
         path = format_path(part_type, "near-copies")
-        return await self._request_ledger(part_type, "GET", path, list[NearCopy], timeout_seconds)
+        copies = await self._request_ledger(part_type, "GET", path, list[NearCopy], timeout_seconds)
+        self._listed_copies[part_type] = copies.copy()
+        return copies
 
     async def keep_near_copies(
         self,
@@ -83,12 +94,31 @@ class ReviewCalls(LedgerCalls):
         contribution_id: str,
         *,
         reason: str,
+        vector_ids: Sequence[int] | None = None,
         timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
     ) -> list[NearCopy]:
-        """Record that the contribution's listed near copies are normal, and return them."""
+        """Record that the contribution's listed near copies are normal, and return them.
+
+        `vector_ids` defaults to those that this client has last listed. If it has listed none of
+        them, all are kept, or ConflictError is raised if their list has ever grown.
+        """
+        if vector_ids is None:
+            listed = self._listed_copies.get(part_type, ())
+            vector_ids = [
+                c.vector_id for c in listed if c.contribution_id == contribution_id
+            ] or None
+        message = None
+        if vector_ids is not None:
+            message = create_message(KeepRequest, vector_ids=np.asarray(vector_ids).tolist())
         path = format_contribution_path(part_type, contribution_id) + "/kept-copies"
         return await self._request_ledger(
-            part_type, "PUT", path, list[NearCopy], timeout_seconds, query=encode_reason(reason)
+            part_type,
+            "PUT",
+            path,
+            list[NearCopy],
+            timeout_seconds,
+            query=encode_reason(reason),
+            message=message,
         )
 
     async def approve_contribution(

@@ -9,7 +9,7 @@ from aiohttp import web
 
 from refbank.cluster_clock import get_cluster_time
 from refbank.protocol.audit import RequiredReasonQuery
-from refbank.protocol.reviews import HeldContribution, NoveltyQuery, Rejection, RejectionRequest
+from refbank.protocol.reviews import KeepRequest, NoveltyQuery, Rejection, RejectionRequest
 from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -87,23 +87,21 @@ class ReviewApi:
     async def keep_near_copies(self, request: web.Request) -> web.Response:
         contribution_id, archive = get_contribution_id(request), await self._open_archive(request)
         attribution = read_attribution(request, RequiredReasonQuery)
-        description = f"contribution_id={contribution_id}"
-        copies = await self._node.earlier_copies.keep_copies(archive, contribution_id)
-        await self._node.audit_log.record_review(archive, "kept_copies", description, attribution)
+        vector_ids = None
+        if request.body_exists:
+            vector_ids = set((await read_message(request, KeepRequest)).vector_ids)
+        copies = await self._node.earlier_copies.keep_copies(
+            archive, contribution_id, vector_ids, attribution.author, attribution.reason
+        )
         return create_json_response(copies)
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
         contribution_id, reviews = get_contribution_id(request), await self._open_reviews(request)
-        archive, attribution = await self._open_archive(request), read_attribution(request)
-
-        async def record_approval(held: HeldContribution) -> None:
-            description = f"contribution_id={contribution_id} of station_id={held.station_id}"
-            await self._node.audit_log.record_review(archive, "approval", description, attribution)
-
+        attribution = read_attribution(request)
         async with self._approvals:
             return create_json_response(
                 await reviews.approve_contribution(
-                    contribution_id, attribution.author, record_approval
+                    contribution_id, attribution.author, attribution.reason
                 )
             )
 

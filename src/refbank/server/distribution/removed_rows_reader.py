@@ -19,6 +19,7 @@ from refbank.replication.removed_row_list import RemovedRowList
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch_lineage, decode_head, decode_identity
+from refbank.server.ledger.near_copies import CopyRecords
 from refbank.server.ledger.removed_ids import (
     convert_to_ranges,
     list_removed_ids,
@@ -83,6 +84,7 @@ async def read_removed_rows(
             marker_key,
             keys.format_retraction_key(name, ""),
             keys.format_withdrawal_prefix(name),
+            keys.format_record_prefix(name),
         ]
     )
     await archive.catch_up(head := decode_head(snapshot.records, name))
@@ -103,6 +105,7 @@ async def read_removed_rows(
         unmerged = list_removed_ids(history, tail.retractions, tail.withdrawals)
         ranges = base | _list_merged_ids(archive.store, after_version) | unmerged
         skipped = _list_skipped_ids(history.get_table())
+        copies = CopyRecords(history, tail.records)
         has_head = head is None or history.get_manifest_digest(head.version) == head.digest
         if not has_head or discard_count != history.discard_count:
             raise UnavailableError(f"the history of part_type={name!r} has lost versions")
@@ -115,6 +118,8 @@ async def read_removed_rows(
             clean_digest=history.get_manifest_digest(clean_version) if clean_version else None,
             skipped_bounds=tuple(skipped.bounds.tolist()),
             unpublished=_sign_unpublished(key, cluster, archive.part_type_id, tail),
+            copy_bounds=tuple((copies.resolve_guarded_ids() - ranges).bounds.tolist()),
+            kept_bounds=tuple(copies.resolve_kept_ids().bounds.tolist()),
         )
         return statement, ranges
 

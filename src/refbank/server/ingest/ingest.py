@@ -47,6 +47,7 @@ from refbank.server.ledger.receipt_signatures import (
     parse_acknowledgement_time,
     verify_signature,
 )
+from refbank.server.ledger.records import encode_record_puts
 from refbank.server.ledger.side_tables import check_joinable, create_upgrade_error, uses_side_tables
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_removal_keys
 from refbank.server.ledger.tail import Entry, encode_entries
@@ -106,6 +107,10 @@ class _UploadState:
     known: KnownUploads  # without `oldest_held_id`
     removals: list[Removal]  # that may select its rows
     entry_copy: Contribution | None  # of an acknowledgement that the ledger may have lost
+
+
+class UnreviewedCopiesError(Exception):
+    """An approved upload resembles removed rows that its reviewer was not told of."""
 
 
 class Ingest(Ledger):
@@ -200,12 +205,15 @@ class Ingest(Ledger):
             k: v for k, v in encode_entries(name, *entries).items() if k not in snapshot.records
         }
         held = held_uploads.find_review_entry(snapshot.records, name, upload.contribution_id)
+        overwrites = encode_approval(upload) if upload.is_approved else {}
+        if upload.audit_record and held:  # A backup must have the reviewer's decision.
+            overwrites |= encode_record_puts(name, upload.audit_record)
         if not await self.append_to_tail(
             snapshot,
             puts,
             [*reset_keys, *_list_checked_keys(snapshot, upload)],
             held_uploads.list_held_keys(held.review) if held else (),
-            encode_approval(upload) if upload.is_approved else None,
+            overwrites,
         ):
             return False
         trigger_failpoint("ingest-after-ledger-commit")
@@ -293,22 +301,46 @@ class Ingest(Ledger):
             snapshot, {}, [key], overwrites={key: msgspec.json.encode(radius)}
         )
 
+    async def _screen_approved_upload(
+        self, snapshot: LedgerSnapshot, upload: Upload, vectors: Vectors
+    ) -> Screening | None:
+        """Raise UnreviewedCopiesError once for copies that the hold's reason has not covered.
+
+        Return None if `snapshot` is outdated.
+        """
+        held = held_uploads.find_review_entry(snapshot.records, self._name, upload.contribution_id)
+        screen = self._screens.get_screen(self._archive)
+        screening = await screen.screen_upload(upload, vectors, snapshot)
+        if held is None or screening.removed_ids <= held.removed_ids:
+            return screening
+        if not await self.held_writer.extend_reason(snapshot.result, held, screening):
+            return None
+        raise UnreviewedCopiesError(
+            f"contribution_id={upload.contribution_id} stays held for a new reason: "
+            f"{screening.hold_reason}. Approve it again if those rows are normal"
+        )
+
     async def ingest_upload(self, upload: Upload, vectors: Vectors) -> Receipt:
         """Return the upload's receipt, or raise a ReviewError if it is not acknowledged."""
         archive, blob, content, screening = self._archive, None, None, None
+        screened_version = None  # the `retracted_version` at which `screening` holds
         while True:
             result = await self._read_records(list_upload_keys(upload))
             refuse_after_rollback(result.records, self._name)
             check_not_retired(decode_part_type(result.records, self._name) or archive.part_type)
             state = await self._find_upload_in_batch(result, upload)
             snapshot, known = state.snapshot, state.known
+            head = decode_head(snapshot.records, self._name)
+            # Only a copy in a removal's own version, or in an earlier one, is listed afterwards.
+            if screened_version != (screened_version := head and head.retracted_version):
+                screening = None
             if any(item.kind != "withdrawal" for item in state.removals):
                 screening = Screening(None)  # Its rows enter no version.
             elif held_id := await self.held_writer.find_oldest_held_id(result, upload.station_id):
                 known = dataclasses.replace(known, oldest_held_id=held_id)
             if (decision := decide_upload(upload, known, screening)) is Step.SCREEN:
                 screen = self._screens.get_screen(archive)
-                screening = Screening(await screen.find_hold_reason(upload, vectors, snapshot))
+                screening = await screen.screen_upload(upload, vectors, snapshot)
                 decision = decide_upload(upload, known, screening)
             if isinstance(decision, Receipt):
                 is_new_sequence = decision.sequence != upload.sequence and not known.reserving_id
@@ -326,13 +358,11 @@ class Ingest(Ledger):
                 assert reason is not None
                 checked_keys = [*_list_tail_keys(upload), *_list_checked_keys(snapshot, upload)]
                 await self.held_writer.hold_upload(
-                    snapshot.result, checked_keys, upload, vectors, reason
+                    snapshot.result, checked_keys, upload, vectors, reason, screening.removed_ids
                 )
                 continue
             # The polled backlog lags, and one more upload would interrupt the removals again.
-            if (
-                head := decode_head(snapshot.records, self._name)
-            ) and head.has_interrupted_removals:
+            if head and head.has_interrupted_removals:
                 raise OverloadedError(
                     f"part_type={self._name!r} is merging a slow retraction or withdrawal; "
                     "retry later"
@@ -342,6 +372,10 @@ class Ingest(Ledger):
                     f"part_type={self._name!r} first publishes the bank that a restore or a "
                     "recovery has kept; retry shortly"
                 )
+            if upload.is_approved and known.review and screening is None:
+                screening = await self._screen_approved_upload(snapshot, upload, vectors)
+                if screening is None:
+                    continue
             if blob is None:
                 await self._backlog.admit_upload(
                     archive,

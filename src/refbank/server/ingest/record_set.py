@@ -16,10 +16,13 @@ from blake3 import blake3
 from refbank.banks.contributions import encode_contribution
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import ConflictError, RefbankError
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.records import (
+    KeptCopies,
     LatestRecords,
     LedgerRecord,
     RecordList,
+    StoredCopies,
     apply_records,
     compute_next_sequence,
     has_defects,
@@ -242,7 +245,10 @@ class RecordSet(Ledger):
             if any(is_gate_key(record.key) for record in missing):
                 puts |= self._encode_gate_revision(snapshot, missing)
                 conditions |= snapshot.get_revisions([channel_key])
-            if any(key.startswith(keys.CATALOG) for key in puts):
+            changes_guard = any(isinstance(r.value, StoredCopies | KeptCopies) for r in missing)
+            if changes_guard and self._head_key in snapshot.records:  # A new list must follow.
+                result = await self._write_with_notice(snapshot, conditions, puts, (), IdRanges())
+            elif any(key.startswith(keys.CATALOG) for key in puts):
                 result = await self._coordinator.write_catalog(conditions, puts)
             else:
                 result = await self._coordinator.transact(conditions=conditions, puts=puts)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import dataclasses
 import logging
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
@@ -13,11 +13,12 @@ from refbank.banks.origins import read_origins
 from refbank.errors import ConflictError, ContributionRejectedError, NotFoundError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.records import create_audit_record
 from refbank.protocol.reviews import RECENT_UPLOAD_SECONDS, HeldContribution, Rejection
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.ingest import Ingest, UnreviewedCopiesError
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
@@ -127,12 +128,9 @@ class Reviews:
         self,
         contribution_id: str,
         approved_by: str,
-        record_approval: Callable[[HeldContribution], Awaitable[None]] | None = None,
+        reason: str | None = None,
     ) -> Receipt:
-        """Acknowledge a held upload like any other, or return its receipt if it has one.
-
-        `record_approval` is awaited first, so that no crash can hide the approval.
-        """
+        """Acknowledge a held upload like any other, or return its receipt if it has one."""
         archive = self._archive
         while True:
             state, snapshot = await self._read_decision(contribution_id)
@@ -143,6 +141,7 @@ class Reviews:
             review = state.review
             if review.rejection is not None:
                 raise ConflictError(str(create_review_error(review)))
+            description = f"contribution_id={contribution_id} of station_id={review.station_id}"
             upload = Upload(
                 part_type=self._name,
                 station_id=review.station_id,
@@ -151,6 +150,12 @@ class Reviews:
                 row_count=review.row_count,
                 residual_radius=review.residual_radius,
                 is_approved=True,
+                audit_record=create_audit_record(
+                    "approval",
+                    author=approved_by,
+                    reason=reason,
+                    description=description,
+                ),
             )
             try:
                 vectors = await archive.fetcher.read_locally(
@@ -160,11 +165,11 @@ class Reviews:
                     read_origins, archive.store.blobs, state.blob
                 )
                 upload = dataclasses.replace(upload, origins=origins)
-                if record_approval is not None:
-                    await record_approval(review)
                 receipt = await self._ingest.ingest_upload(upload, vectors)
             except ContributionRejectedError:
                 continue
+            except UnreviewedCopiesError as error:
+                raise ConflictError(str(error)) from None
             except MissingBlobError as error:
                 group = archive.list_holders()
                 if error.digest != state.blob:

@@ -31,6 +31,7 @@ class HeldEntry(msgspec.Struct, frozen=True, kw_only=True):
 
     review: HeldContribution
     blob: str
+    removed_ids: frozenset[int] = frozenset()  # whose near copies the review's reason covers
 
     def reject(self, removal: Removal) -> HeldEntry:
         """Return the entry with the rejection `removal`, unless it already has one."""

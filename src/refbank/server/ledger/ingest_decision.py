@@ -81,6 +81,7 @@ class KnownUploads:
 @dataclass(frozen=True)
 class Screening:
     hold_reason: str | None  # None: the upload has passed
+    removed_ids: frozenset[int] = frozenset()  # as in `Copies`
 
 
 class Step(enum.Enum):

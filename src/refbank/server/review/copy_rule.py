@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from refbank.server.review.outliers import select_evenly
 from refbank.vectors import Distances, Vectors
 
-_MIN_SAMPLE_COUNT, _PROBE_COUNT = 16, 512
+MIN_SAMPLE_COUNT, _PROBE_COUNT = 16, 512
 _BLOCK_SIZE, _MIN_BLOCK_ROW_COUNT = 2**18, 64  # distances in memory at one time
 _MIN_OUTLIER_FACTOR = 1.5  # of the usual distance
 # Rows of a rare but normal cluster are farther apart than both of these radii.
@@ -65,7 +65,7 @@ def find_possible_copies(sample: Vectors, removed_rows: Vectors) -> NDArray[np.b
     Such a row is unusually near a removed row, or is isolated apart from that and a few other
     copies. If many are isolated, they are rare normal clusters, which the rule must see.
     """
-    if len(sample) < _MIN_SAMPLE_COUNT:
+    if len(sample) < MIN_SAMPLE_COUNT:
         return np.zeros(len(sample), np.bool_)
     neighbor_distances = list_neighbors(sample, sample, _MAX_SAMPLED_COPY_COUNT + 1)[0]
     isolations, usual = neighbor_distances[-1], np.median(neighbor_distances[1])
@@ -92,7 +92,7 @@ class CopyRule:
         """`sample` has live rows in ledger order. Without enough of them, no row is an outlier."""
         sample = sample + 0.0  # -0.0 gets the bytes of 0.0
         sample = sample[list({row.tobytes(): i for i, row in enumerate(sample)}.values())]
-        if len(sample) < _MIN_SAMPLE_COUNT:
+        if len(sample) < MIN_SAMPLE_COUNT:
             return cls()
         older, newer = np.array_split(sample, 2)
         usual = float(np.median(find_neighbors(select_evenly(newer, _PROBE_COUNT), older)[0]))

@@ -18,10 +18,11 @@ from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
-from refbank.server.ledger.ingest_decision import Upload, check_quota
+from refbank.server.ledger.ingest_decision import Screening, Upload, check_quota
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors
 
+_MAX_REASON_LENGTH = 1000
 _DELETE_TIMEOUT_SECONDS = 3.0
 
 logger = logging.getLogger(__name__)
@@ -53,6 +54,7 @@ class HeldUploadWriter:
         upload: Upload,
         vectors: Vectors,
         reason: str,
+        removed_ids: frozenset[int],
     ) -> None:
         """Store the upload if the head and `checked_keys` are still as in `snapshot`.
 
@@ -99,7 +101,9 @@ class HeldUploadWriter:
             conditions={key: snapshot.get_revision(key) for key in checked_keys}
             | {quota_key: usage.get_revision(quota_key)},
             puts={
-                held_key: msgspec.json.encode(HeldEntry(review=review, blob=blob)),
+                held_key: msgspec.json.encode(
+                    HeldEntry(review=review, blob=blob, removed_ids=removed_ids)
+                ),
                 reservation_key: upload.contribution_id.encode(),
                 quota_key: b"1",
             },
@@ -107,6 +111,22 @@ class HeldUploadWriter:
         if result.succeeded:
             trigger_failpoint("ingest-after-hold")
             logger.warning("held a contribution for review", extra={"fields": review})
+
+    async def extend_reason(
+        self, snapshot: TransactionResult, entry: HeldEntry, screening: Screening
+    ) -> bool:
+        """Add the copies that `screening` has found. Return False if `snapshot` is outdated."""
+        reason = f"{screening.hold_reason}; {entry.review.reason}"[:_MAX_REASON_LENGTH]
+        extended = HeldEntry(
+            review=msgspec.structs.replace(entry.review, reason=reason),
+            blob=entry.blob,
+            removed_ids=entry.removed_ids | screening.removed_ids,
+        )
+        key = held_uploads.list_held_keys(entry.review)[0]
+        result = await self._coordinator.transact(
+            conditions={key: snapshot.get_revision(key)}, puts={key: msgspec.json.encode(extended)}
+        )
+        return result.succeeded
 
     async def delete_held_blob(self, entry: HeldEntry) -> None:
         """Free the blob of an upload that is no longer held, on the nodes that are reachable.

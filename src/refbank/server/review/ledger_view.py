@@ -14,7 +14,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 from refbank.server.ledger.tail import Tail
-from refbank.vectors import VectorIds, Vectors
+from refbank.vectors import VectorIds
 
 
 def _get_next_vector_id(table: ContributionTable) -> int:
@@ -29,10 +29,11 @@ def _find_vector_ids(first_ids: VectorIds, sizes: VectorIds, positions: VectorId
     return vector_ids
 
 
-async def read_tail(archive: Archive) -> Tail:
+async def read_tail(archive: Archive, *, with_records: bool = False) -> Tail:
     """Resolve the tail, and bring the history up to that instant's head."""
     name = archive.name
     reads = [keys.HEADS + name, *list_ledger_keys(name)]
+    reads += [keys.format_record_prefix(name)] if with_records else []
     result = await archive.coordinator.transact(reads=reads)
     await archive.catch_up(decode_head(result.records, name))
     return await archive.fetcher.read_locally(
@@ -46,7 +47,8 @@ class LedgerView:
     def __init__(self, archive: Archive, tail: Tail) -> None:
         history = archive.store.history
         self.committed = table = history.get_table()
-        entries, self._next_id = [], _get_next_vector_id(table)
+        self.first_unpublished_id = _get_next_vector_id(table)
+        entries, self._next_id = [], self.first_unpublished_id
         for contribution in tail.contributions:
             # A version that was committed since the read of `tail` already lists some.
             if (
@@ -74,11 +76,13 @@ class LedgerView:
         self.withdrawn_ids = history.list_withdrawn_ids(
             history.retracted_version, requested_only=True
         )
+        published_count = len(self.withdrawn_ids)
         contribution_ids = [item.contribution_id for item in tail.withdrawals]
         owners = history.find_draft_indices(contribution_ids, len(table), self.added)
         for owner, item in zip(owners, tail.withdrawals, strict=True):
             row = table[owner] if owner < len(table) else self.added[owner - len(table)]
             self.withdrawn_ids += (row["first_vector_id"] + np.array(item.row_indices)).tolist()
+        self.pending_withdrawn_ids = set(self.withdrawn_ids[published_count:])
 
     def _is_retracted(self, rows: ContributionTable) -> NDArray[np.bool_]:
         is_pending = np.isin(rows["id_key"], self._retracted_keys)
@@ -89,7 +93,7 @@ class LedgerView:
 
     def _find_owners(self, vector_ids: VectorIds) -> ContributionTable:
         """Return the contribution of each of the ascending `vector_ids`."""
-        parts = np.split(vector_ids, [vector_ids.searchsorted(_get_next_vector_id(self.committed))])
+        parts = np.split(vector_ids, [vector_ids.searchsorted(self.first_unpublished_id)])
         return np.concatenate(
             [
                 table[table["first_vector_id"].searchsorted(ids, "right") - 1]
@@ -97,22 +101,16 @@ class LedgerView:
             ]
         )
 
-    def list_retracted(self, count: int) -> ContributionTable:
-        """Return the `count` contributions that were retracted last."""
-        rows = np.concatenate([t[self._is_retracted(t)] for t in (self.committed, self.added)])
-        versions = rows["retracted_version"]
-        newest: ContributionTable = rows[np.lexsort((versions, versions == 0))[-count:]]
-        return newest
+    def list_retracted(self) -> ContributionTable:
+        return np.concatenate([t[self._is_retracted(t)] for t in (self.committed, self.added)])
 
-    def list_withdrawn(self, count: int) -> list[tuple[np.void, list[int]]]:
-        """Return the `count` contributions with the last withdrawals, with their withdrawn IDs."""
-        newest_first = np.array(self.withdrawn_ids[::-1], np.int64)
-        vector_ids, ranks = np.unique(newest_first[newest_first < self._next_id], return_index=True)
-        owners = self._find_owners(vector_ids)
+    def list_withdrawn(self) -> list[tuple[np.void, list[int]]]:
+        """Return the contributions that have withdrawals, with their ascending withdrawn IDs."""
+        vector_ids = np.unique(np.array(self.withdrawn_ids, np.int64))
+        owners = self._find_owners(vector_ids := vector_ids[vector_ids < self._next_id])
         starts = np.flatnonzero(np.diff(owners["first_vector_id"], prepend=-1))
         groups = np.split(vector_ids, starts)[1:]
-        selected = np.argsort(-np.minimum.reduceat(ranks, starts))[-count:]
-        return [(owners[starts[index]], groups[index].tolist()) for index in selected]
+        return [(owners[start], ids.tolist()) for start, ids in zip(starts, groups, strict=True)]
 
     def list_newest_ids(self, count: int) -> VectorIds:
         """Return the ascending IDs of the last `count` rows, live or not."""
@@ -141,6 +139,3 @@ class LedgerView:
         is_withdrawn = np.isin(vector_ids, self.withdrawn_ids)
         live_ids: VectorIds = vector_ids[exists & ~is_retracted & ~is_withdrawn]
         return live_ids
-
-    def read_live_rows(self, vector_ids: VectorIds) -> Vectors:
-        return self.reader.read_vectors(self.select_live_ids(vector_ids))

@@ -1,9 +1,10 @@
-"""The withdrawn and retracted rows that may be defects, and the search for their copies."""
+"""The search for copies of the removed rows that may be defects. No I/O."""
 
 from __future__ import annotations
 
+import dataclasses
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -17,14 +18,13 @@ from refbank.server.review.copy_rule import (
     CopyRule,
     find_neighbors,
     find_possible_copies,
+    list_neighbors,
 )
 from refbank.server.review.outliers import select_evenly
 from refbank.vectors import Distances, VectorIds, Vectors
 
-MAX_REMOVAL_COUNT = 1024  # of withdrawals, and of retractions: the newest ones are compared
-_MAX_READ_BYTES = 32 * 2**20
-_MAX_READ_ROW_COUNT = 2**17  # A row's search takes about as long with any few dimensions.
-_MAX_ROW_COUNT = 4096  # that each upload is compared with
+_MAX_BLOCK_BYTES = 32 * 2**20  # of removed rows in memory
+_MAX_BLOCK_ROW_COUNT = 2**17  # A row's search takes about as long with any few dimensions.
 _FILTER_ROW_COUNT = 256
 
 
@@ -39,6 +39,7 @@ class RemovedContribution:
     # patches that it has withheld because these rows covered them.
     has_withheld_patches: bool = False
     version: int | None = None  # that applied its last removal; None while one is pending
+    first_vector_id: int = 0  # of the contribution
 
     def is_known_to_sender(self, upload: Upload) -> bool:
         """A station quarantines the copies of its own removed rows. What it sends is newer."""
@@ -47,13 +48,36 @@ class RemovedContribution:
         )
 
 
-def _share_budget(sizes: Sequence[int], budget: int) -> list[int]:
-    """Return counts up to `sizes` that are as equal as possible, and sum to at most `budget`."""
-    counts = [0] * len(sizes)
-    for position, index in enumerate(np.argsort(sizes)):
-        counts[index] = min(sizes[index], budget // (len(sizes) - position))
-        budget -= counts[index]
-    return counts
+def count_block_rows(dimension: int) -> int:
+    return min(_MAX_BLOCK_BYTES // (4 * dimension), _MAX_BLOCK_ROW_COUNT)
+
+
+def split_removals(
+    removals: Sequence[RemovedContribution], row_count: int
+) -> Iterator[list[RemovedContribution]]:
+    """Yield all rows of `removals` in order, in lists of up to `row_count` rows."""
+    block, free_count = list[RemovedContribution](), row_count
+    for item in removals:
+        start = 0
+        while vector_ids := item.vector_ids[start : start + free_count]:
+            block.append(dataclasses.replace(item, vector_ids=vector_ids))
+            start, free_count = start + len(vector_ids), free_count - len(vector_ids)
+            if free_count == 0:
+                yield block
+                block, free_count = [], row_count
+    if block:
+        yield block
+
+
+def select_distant_rows(
+    rows: Vectors, live_sample: Vectors, min_novelty: float
+) -> tuple[VectorIds, Distances]:
+    """Return the indices of the possible outliers, and upper bounds of their novelties.
+
+    A few live rows prove that most rows are no outliers.
+    """
+    bounds = find_neighbors(rows, select_evenly(live_sample, _FILTER_ROW_COUNT))[0]
+    return (indices := np.flatnonzero(bounds > min_novelty)), bounds[indices]
 
 
 @dataclass(frozen=True)
@@ -62,6 +86,8 @@ class Copies:
 
     rows: Vectors
     reason: str | None  # to hold the upload; None without `rows`
+    # What they resemble: each withdrawn row, and the first row of each retracted contribution.
+    removed_ids: frozenset[int] = frozenset()
 
 
 class Match(NamedTuple):
@@ -81,33 +107,44 @@ class RemovedRows:
         *,
         may_have_copies: bool = False,
     ) -> None:
-        """`removals` must not be empty.
+        """`removals` must not be empty. Their rows are read again for each search unless they fit
+        in one block.
 
-        With `may_have_copies`, the rows of `live_sample` with `is_suspect` do not count as live.
+        With `may_have_copies`, they must fit, and the rows of `live_sample` with `is_suspect` do
+        not count as live.
         """
-        # A summary is in farthest-first order, so its first rows include its outliers.
-        budget = min(_MAX_READ_BYTES // (4 * live_sample.shape[1]), _MAX_READ_ROW_COUNT)
-        counts = _share_budget([len(item.vector_ids) for item in removals], budget)
-        owners = np.repeat(np.arange(len(removals)), counts)
-        parts = [item.vector_ids[:count] for item, count in zip(removals, counts, strict=True)]
-        rows = read_vectors(vector_ids := np.concatenate(parts).astype(np.int64))
+        self._removals, self._read_vectors = removals, read_vectors
+        self._owners = np.repeat(np.arange(len(removals)), [len(r.vector_ids) for r in removals])
+        self._vector_ids = np.concatenate([item.vector_ids for item in removals]).astype(np.int64)
+        self._block_row_count = count_block_rows(live_sample.shape[1])
+        is_small = len(self._vector_ids) <= self._block_row_count
+        self.rows = read_vectors(self._vector_ids) if is_small else live_sample[:0]
         self.is_suspect = np.zeros(len(live_sample), np.bool_)
         if may_have_copies:
-            self.is_suspect = find_possible_copies(live_sample, rows)
-        self._removals, self._live_sample = removals, live_sample[~self.is_suspect]
+            self.is_suspect = find_possible_copies(live_sample, self.rows)
+        self._live_sample = live_sample[~self.is_suspect]
         self._rule = CopyRule.fit(
             self._live_sample, EARLIER_COPY_RADIUS_SHARE if may_have_copies else None
         )
         self.has_rule = self._rule != CopyRule()  # False while there are too few live rows
-        novelties = find_neighbors(rows, self._live_sample)[0]
-        is_covering = np.array([item.has_withheld_patches for item in removals])[owners]
-        order = np.lexsort((-novelties, owners))
-        order = order[(is_covering | (novelties > self._rule.min_novelty))[order]]
-        groups = np.split(order, owners[order].searchsorted(np.arange(1, len(removals))))
-        counts = _share_budget(list(map(len, groups)), _MAX_ROW_COUNT)
-        kept = np.concatenate([group[:count] for group, count in zip(groups, counts, strict=True)])
-        self.rows, self._vector_ids, self._owners = rows[kept], vector_ids[kept], owners[kept]
-        self._novelties: Distances = novelties[kept]
+
+    def _find_removed(
+        self, rows: Vectors, compared: NDArray[np.intp], rank: int = 1
+    ) -> tuple[Distances, NDArray[np.intp]]:
+        """Like `find_neighbors`, among the removed rows with the indices `compared`."""
+        distances = np.full((rank, len(rows)), np.inf)
+        indices = np.zeros((rank, len(rows)), np.intp)
+        for start in range(0, len(compared) if len(rows) else 0, self._block_row_count):
+            block = compared[start : start + self._block_row_count]
+            removed = (
+                self.rows[block] if len(self.rows) else self._read_vectors(self._vector_ids[block])
+            )
+            new_distances, new_indices = list_neighbors(rows, removed, rank)
+            distances = np.concatenate([distances, new_distances])
+            order = distances.argsort(axis=0, kind="stable")[:rank]
+            distances = np.take_along_axis(distances, order, 0)
+            indices = np.take_along_axis(np.concatenate([indices, block[new_indices]]), order, 0)
+        return distances[-1], indices[-1]
 
     def _select_rows(self, predicate: Callable[[RemovedContribution], bool]) -> NDArray[np.intp]:
         return np.flatnonzero(np.array(list(map(predicate, self._removals)))[self._owners])
@@ -122,6 +159,10 @@ class RemovedRows:
             f"vector_id={self._vector_ids[index]} of station {removal.station_id}"
         )
 
+    def _identify_removal(self, index: int) -> int:
+        removal = self._removals[self._owners[index]]
+        return removal.first_vector_id if removal.is_retraction else int(self._vector_ids[index])
+
     def _find_covered(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> dict[int, int]:
         """Map each row that a withdrawn row of the same station covered to that row's index."""
         selected = self._select_rows(
@@ -133,37 +174,42 @@ class RemovedRows:
         )
         if len(selected) == 0:
             return {}
-        distances, indices = find_neighbors(rows, self.rows[selected])
+        distances, indices = self._find_removed(rows, selected)
         found = np.flatnonzero(distances < self._measure_novelties(rows, live_rows))
-        return dict(zip(found.tolist(), selected[indices[found]].tolist(), strict=True))
+        return dict(zip(found.tolist(), indices[found].tolist(), strict=True))
 
     def _find_similar(
-        self, rows: Vectors, live_rows: Vectors, compared: NDArray[np.intp], exempt_rows: Vectors
-    ) -> dict[int, int]:
-        """Map each near copy of a `compared` outlier, and of no exempt row, to its index."""
+        self, rows: Vectors, live_rows: Vectors, compared: NDArray[np.intp], has_exemptions: bool
+    ) -> dict[int, tuple[int, float]]:
+        """Map each near copy of a `compared` row to that row's index and distance.
+
+        With `has_exemptions`, omit those that are also copies of another removed row.
+        """
         if len(compared) == 0:
             return {}
-        # A few live rows prove that most rows of a large upload are no outliers.
-        filter_rows = select_evenly(self._live_sample, _FILTER_ROW_COUNT)
-        candidates = np.flatnonzero(find_neighbors(rows, filter_rows)[0] > self._rule.min_novelty)
-        rows = rows[candidates]
-        distances, indices = find_neighbors(rows, self.rows[compared])
-        max_novelties = self._novelties[compared[indices]] + distances
-        found = np.flatnonzero(distances < self._rule.compute_radii(max_novelties))
-        radii = self._rule.compute_radii(
-            self._measure_novelties(rows[found], live_rows),
-            find_neighbors(rows[found], self.rows, VARIANT_ROW_COUNT)[0],
+        rule, every_index = self._rule, np.arange(len(self._vector_ids))
+        candidates, novelties = select_distant_rows(rows, self._live_sample, rule.min_novelty)
+        if len(compared) > len(self._live_sample):  # The smaller search comes first.
+            novelties = self._measure_novelties(rows[candidates], live_rows)
+            is_outlier = novelties > rule.min_novelty
+            candidates, novelties = candidates[is_outlier], novelties[is_outlier]
+        distances, indices = self._find_removed(rows[candidates], compared)
+        found = np.flatnonzero(distances < rule.compute_radii(novelties))
+        rows = rows[candidates[found]]
+        radii = rule.compute_radii(
+            self._measure_novelties(rows, live_rows),
+            self._find_removed(rows, every_index, VARIANT_ROW_COUNT)[0],
         )
-        exempt_distances = find_neighbors(rows[found], exempt_rows)[0]
-        found = found[(distances[found] < radii) & (exempt_distances >= radii)]
-        return dict(zip(candidates[found].tolist(), compared[indices[found]].tolist(), strict=True))
+        exempt = np.setdiff1d(every_index, compared) if has_exemptions else compared[:0]
+        found = found[(distances[found] < radii) & (self._find_removed(rows, exempt)[0] >= radii)]
+        return {int(candidates[i]): (int(indices[i]), float(distances[i])) for i in found}
 
     def find_copies(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> Copies:
         """`live_rows` add to the sample. More of them never add a copy."""
         covered = self._find_covered(upload, rows, live_rows)
         unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
-        own_rows = np.delete(self.rows, unknown, axis=0)
-        if not (matches := self._find_similar(rows, live_rows, unknown, own_rows) | covered):
+        similar = self._find_similar(rows, live_rows, unknown, True)
+        if not (matches := {index: match[0] for index, match in similar.items()} | covered):
             return Copies(rows[:0], None)
         reason = (
             f"{len(matches)} of its rows are nearer to removed rows than to any accepted row, "
@@ -171,25 +217,26 @@ class RemovedRows:
         )
         if covered:
             reason += "; upgrade this station, because its release ignores withdrawals"
-        return Copies(rows[sorted(matches)], reason)
+        removed_ids = frozenset(map(self._identify_removal, matches.values()))
+        return Copies(rows[sorted(matches)], reason, removed_ids)
 
     def find_earlier_copies(
-        self, rows: Vectors, station_id: str | None = None, version: int | None = None
+        self, rows: Vectors, station_id: str | None = None, version: int = 0
     ) -> dict[int, Match]:
         """Map the index of each of the live `rows` that is a copy to its removed row.
 
-        Only removals from other stations than `station_id` count, in `version` or a later one.
+        Only the removals after the rows' `version` count, or in it from other stations than
+        `station_id`: that station may already have approved its good parts again.
         """
         compared = self._select_rows(
-            lambda item: (
-                item.station_id != station_id and (item.version or math.inf) >= (version or 0)
-            )
+            lambda item: (item.version or math.inf) >= version + (item.station_id == station_id)
         )
+        similar = self._find_similar(rows, rows[:0], compared, False)
         return {
             index: Match(
                 int(self._vector_ids[removed]),
                 self._removals[self._owners[removed]].station_id,
-                float(np.linalg.norm(rows[index].astype(np.float64) - self.rows[removed])),
+                distance,
             )
-            for index, removed in self._find_similar(rows, rows[:0], compared, rows[:0]).items()
+            for index, (removed, distance) in similar.items()
         }

@@ -17,7 +17,7 @@ import numpy as np
 from refbank.banks.contributions import ContributionTable
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.ledger.ingest_decision import Screening, Upload
 from refbank.server.ledger.snapshot import LedgerSnapshot
 from refbank.server.ledger.tail import Tail
 from refbank.server.review.cache_lock import CacheLock
@@ -179,20 +179,28 @@ class Screen:
                 break
         return assessment, snapshot
 
+    async def screen_upload(
+        self, upload: Upload, vectors: Vectors, ledger: LedgerSnapshot
+    ) -> Screening:
+        """`ledger` has all unpublished removals. An approved upload is only searched for copies."""
+        if not upload.was_held:
+            copies = await self._copy_screen.find_copies(upload, vectors, ledger.tail)
+            if copies.reason or upload.is_approved:
+                return Screening(copies.reason, copies.removed_ids)
+        return Screening(await self.find_hold_reason(upload, vectors, ledger))
+
     async def find_hold_reason(
         self, upload: Upload, vectors: Vectors, ledger: LedgerSnapshot
     ) -> str | None:
         """Return the reason to hold the upload, or add its cost to the station's ScreeningState.
 
-        `ledger` has that state, and all unpublished removals.
+        `ledger` has that state.
         """
         if upload.was_held:
             return (
                 "it was held before a restore or a recovery, or its response was lost, and it "
                 "may have been rejected"
             )
-        if reason := await self._copy_screen.find_hold_reason(upload, vectors, ledger.tail):
-            return reason
         key = keys.format_screening_key(self._name, station_id := upload.station_id)
         stored, result, may_omit_tail = ledger.result, None, self._budget.is_used_up
         while True:

@@ -41,8 +41,8 @@ class Bank:
         self.version = self.client.wait_until_published(receipt)
         return receipt.contribution_id
 
-    def hold_upload(self, station_id):
-        rows, sequence = self.sample_rows(100, 1000), next(NUMBERS)
+    def hold_upload(self, station_id, gain=1000):
+        rows, sequence = self.sample_rows(100, gain), next(NUMBERS)
         with pytest.raises(HeldForReviewError) as caught:
             self.client.submit_contribution(
                 self.name, rows, station_id=station_id, sequence=sequence
@@ -132,6 +132,39 @@ def test_a_plants_uploads_are_rejected_on_a_phone(console, page, shared_cluster,
     console.open_view(f"{bank.path}/contributions/{rejected_ids[0]}")
     expect(console.find_fact("State")).to_have_text("rejected")
     expect(console.find_fact("Reason")).to_have_text("not divided by 255")
+
+
+def test_the_bulk_buttons_leave_out_other_pages_and_later_arrivals(
+    console, page, shared_cluster, bank
+):
+    identifiers = [bank.hold_upload(f"p07-s{index:02}") for index in range(26)]
+    console.sign_in(shared_cluster, f"{bank.path}/held", role="reviewer")
+    page.get_by_role("button", name="Approve these 25 uploads").click()
+    expect(page.get_by_role("dialog").get_by_role("listitem")).to_have_count(25)
+    console.assert_fits_every_width()
+    page.get_by_label("Reason").fill("a new lens")
+    page.get_by_role("button", name="Approve", exact=True).click()
+    console.wait_for_outcome("Approved 25 uploads.")
+    assert bank.list_held_ids() == identifiers[25:]
+
+    later_id = bank.hold_upload("p09-s01", gain=10**7)
+    expect(page.get_by_role("button", name="Include 1 new upload")).to_be_visible()
+    console.submit_decision("Reject this upload", "not divided by 255")
+    console.wait_for_outcome("Rejected 1 upload.")
+    assert bank.list_held_ids() == [later_id]
+    page.get_by_role("button", name="Include 1 new upload").click()
+    expect(page.get_by_role("button", name="Approve this upload")).to_be_visible()
+
+
+def test_a_search_of_held_uploads_selects_no_other_station(console, page, shared_cluster, bank):
+    for station_id in ("p07-s01", "p01-s1", "p01-s10", "xp01-s1"):
+        bank.hold_upload(station_id)
+    console.sign_in(shared_cluster, f"{bank.path}/held", role="reviewer")
+    expect(console.find_cells("held uploads", "Why").first).to_contain_text("p01-s01")
+    plant = ["p01-s1", "p01-s10"]
+    for text, expected in ("p01-", plant), ("p01-s1", plant[:1]), ("p01-*", plant):
+        page.get_by_role("searchbox").fill(text)
+        expect(console.find_cells("held uploads", "Station")).to_have_text(expected)
 
 
 def test_a_failed_decision_says_so_and_only_its_rest_is_repeated(
@@ -228,6 +261,42 @@ def test_a_defect_that_is_protected_after_the_comparison_blocks_the_promotion(
     expect(page.get_by_role("dialog")).to_contain_text("would pass: A-1042")
     expect(page.locator("main")).to_contain_text("The gate blocks.")
     assert bank.get_stable().version == stable_version
+
+
+def test_an_override_accepts_only_the_defects_that_its_dialog_lists(
+    console, page, shared_cluster, bank
+):
+    client, name, rows = bank.client, bank.name, bank.sample_rows(2) + 20
+    client.set_promotion_policy(name, "manual")
+    stable_version = bank.version
+    client.add_evaluation_part(name, bank.sample_rows(20), part_id="G-1", label="good")
+    client.add_evaluation_part(name, rows[:1], part_id="bad-0", label="defective")
+    bank.publish_rows("p04-s02", rows)
+    console.sign_in(shared_cluster, f"{bank.path}/release", role="reviewer")
+    expect(page.locator("main")).to_contain_text("1 protected defect would pass")
+    page.get_by_role("button", name="Promote version").click()
+    client.renew_defect_threshold(name, "p04-s02", threshold=5, threshold_cap=5)
+    client.register_defect(name, "p04-s02", "dent-17", rows[1:])
+    page.get_by_label("Reason").fill("bad-0 is a good part")
+    page.get_by_role("checkbox").check()
+    page.get_by_role("button", name="Promote", exact=True).click()
+    expect(page.get_by_role("dialog")).to_contain_text("would pass: dent-17")
+    expect(page.locator("main")).to_contain_text("2 protected defects would pass")
+    assert bank.get_stable().version == stable_version
+
+
+def test_a_colleagues_promotion_does_not_replace_the_candidate(console, page, shared_cluster, bank):
+    bank.client.set_promotion_policy(bank.name, "manual")
+    bank.publish_rows("p04-s02", bank.sample_rows(5))
+    compared = bank.version
+    bank.publish_rows("p04-s02", bank.sample_rows(5))
+    console.sign_in(shared_cluster, f"{bank.path}/release?version={compared}", role="reviewer")
+    expect(page.get_by_role("button", name=f"Promote version {compared}")).to_be_visible()
+    bank.client.promote_version(bank.name, compared, reason="a colleague was faster")
+    expect(page.locator("main")).to_contain_text(f"Version {compared} is stable now.")
+    expect(page.get_by_role("button", name="Promote version")).to_have_count(0)
+    console.click_link(f"Compare version {bank.version}")
+    expect(page.get_by_role("button", name=f"Promote version {bank.version}")).to_be_visible()
 
 
 def test_a_suspension_is_shown_beside_the_gate(console, page, shared_cluster, bank):

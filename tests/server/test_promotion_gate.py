@@ -1,6 +1,5 @@
 """The gate on real versions and records. A brute-force scan stands in for the scoring nodes."""
 
-import functools
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -8,8 +7,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from refbank.banks.export import read_row_ids, read_vectors
-from refbank.banks.merging import build_draft
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol import evaluation
 from refbank.protocol.channels import GateBlock
@@ -19,94 +16,12 @@ from refbank.protocol.evaluation import (
     EvaluationQuery,
     PartRemovalQuery,
 )
-from refbank.protocol.ledger import ContributionQuery
-from refbank.protocol.messages import Credential
 from refbank.protocol.records import StoredPart, create_record
-from refbank.protocol.scores import ScoreResult
 from refbank.server.channels.store import read_snapshot, write_state
-from refbank.server.cluster import keys
 from refbank.server.ingest.record_set import RecordSet
-from refbank.server.quality.evaluation_set import EvaluationSets
 from refbank.server.quality.gate import PromotionGate
-from refbank.server.quality.records import PartTypeRecords
-from refbank.server.quality.registrations import Registrations
-from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.storage.blobs import MissingBlobError
-
-CAP, THRESHOLD = 10.5, 10.0
-STATION = Credential(credential_id="first", role="station", subject="line-1")
-
-
-def create_points(*distances, axis=0):
-    """Return one row for each distance from the origin, each on another axis."""
-    rows = np.zeros((len(distances), 16), np.float32)
-    rows[np.arange(len(distances)), axis + np.arange(len(distances))] = distances
-    return rows
-
-
-class Plant:
-    def __init__(self, node):
-        self.node, self.archive, self._sequence = node, node.archive, 0
-        self.scored_patch_count, self.knows_removals = 0, True
-        records = PartTypeRecords(None)
-        self.registrations = Registrations(records)
-        scoring = SimpleNamespace(score_bank=self._score_bank)
-        self.sets = EvaluationSets(records, scoring)
-        self.gate = PromotionGate(self.registrations, scoring)
-        node.create_services = functools.partial(self._create_services, node.create_services)
-
-    def _create_services(self, create_services):
-        async def run_function(_, function_name, directory, *arguments, **options):
-            if function_name.endswith(":build_draft"):
-                changes = {key: options[key] for key in ("withdrawals", "removals", "records")}
-                return build_draft(directory, *arguments[:5], [], 0.0, 1, **changes)  # no tree
-            return [1] * len(arguments[-1])  # the costs of retractions
-
-        services = create_services()
-        services.workers.run_function = run_function
-        return services
-
-    async def _score_bank(self, _, query, patches, excluded_ids, options):
-        manifest, store = await self.archive.find_manifest(query.version), self.archive.store
-        ids = read_row_ids(store, manifest)
-        if query.without_removed_rows and self.knows_removals:
-            ids = LedgerView(self.archive, await read_tail(self.archive)).select_live_ids(ids)
-        matrix = np.linalg.norm(patches[:, None] - read_vectors(store, ids).astype(float), axis=2)
-        self.scored_patch_count += len(patches)
-        return ScoreResult(manifest.version, manifest.digest, matrix.min(1), ids[matrix.argmin(1)])
-
-    async def submit_rows(self, rows, station_id="line-2"):
-        self._sequence += 1
-        query = ContributionQuery(station_id=station_id, sequence=self._sequence, skip_review=True)
-        return await self.node.ingest.submit_contribution(query, rows)
-
-    async def publish_rows(self, rows):
-        await self.submit_rows(rows)
-        return await self.node.publish_version()
-
-    async def register_defect(self, defect_id, patches, caller=STATION, cap=CAP):
-        message = DefectThreshold(threshold=THRESHOLD, threshold_cap=cap)
-        await self.registrations.renew_threshold(self.archive, caller.subject, message, caller)
-        await self.registrations.register_defect(
-            self.archive, caller.subject, defect_id, patches, caller.subject
-        )
-
-    async def add_part(self, part_id, label, patches):
-        query = EvaluationPartQuery(part_id=part_id, label=label)
-        await self.sets.add_part(self.archive, query, patches, "ada")
-
-    async def list_blocking_ids(self, stable, candidate):
-        blocks = await self.gate.find_blocking_defects(self.archive, stable, candidate)
-        return [item.defect_id for item in blocks]
-
-    async def read_state(self):
-        return (await read_snapshot(self.archive.coordinator, "p")).state
-
-    async def store_credentials(self, *credentials):
-        puts = {keys.CREDENTIALS + c.credential_id: msgspec.json.encode(c) for c in credentials}
-        puts |= {keys.REVOCATIONS + c.credential_id: b"true" for c in credentials if c.revoked}
-        await self.node.coordinator.transact(puts=puts | {keys.CATALOG_CHANGED: b"1"})
-        await self.node.coordinator.refresh_catalog()
+from tests.server.gate_plant import CAP, STATION, THRESHOLD, Plant, create_points
 
 
 @pytest.fixture
@@ -146,7 +61,7 @@ async def test_a_defect_passes_only_once_its_last_patch_is_covered(plant):
         (40, CAP, True),
         (10.25, 10.125, False),  # The cap cannot protect it, but the threshold does.
         (10.25, THRESHOLD, True),
-        (THRESHOLD, 1, False),
+        (THRESHOLD, 1, True),  # It has failed at its station, on an earlier version.
     ],
 )
 async def test_a_defect_is_judged_under_its_cap(plant, stable_score, candidate_score, is_blocked):
@@ -217,7 +132,8 @@ async def test_stable_is_judged_without_its_removed_rows(plant):
     await plant.submit_rows(create_points(0))
     mistake = await plant.submit_rows(crack)
     stable = await plant.node.publish_version()
-    await plant.register_defect("crack", crack)
+    await plant.add_part("good", "good", create_points(2, axis=5))
+    await plant.add_part("crack", "defective", crack)
     candidate = await plant.publish_rows(crack + 0.1)
     assert await plant.list_blocking_ids(stable, candidate) == []
     await plant.node.retract_contribution(mistake)

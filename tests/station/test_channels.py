@@ -242,12 +242,19 @@ def test_a_revert_retracts_what_was_previewed_and_promotes_the_result(line):
     last = publish_rows("b", 1, rows["b"])
     preview = client.preview_revert(name, first)
     assert [(s.station_id, s.row_count) for s in preview.stations] == [("a", 5), ("b", 5)]
+    (promoted,) = client.preview_revert(name, first, station_ids=["a"]).promoted_stations
+    assert (promoted.station_id, preview.promoted_stations) == ("b", ())
 
     version = client.revert_part_type(name, to_version=first, reason="bad", station_ids=["a"])
     assert version == get_stable_version(line) > last
     assert list_kept_keys() == ["b"]
 
     publish_rows("c", 1, rows["c"])
+    with pytest.raises(errors.ConflictError, match=r"are retracted, but .* \(1 of c\)"):
+        client.apply_revert(name, preview, reason="all of them")
+    assert get_stable_version(line) == version
+    preview = client.preview_revert(name, first, station_ids=["a", "b"])
+    assert (preview.stations, [s.station_id for s in preview.promoted_stations]) == ((), ["c"])
     result = client.apply_revert(name, preview, reason="all of them")
     assert result.version == result.stable.version > version
     assert client.apply_revert(name, preview, reason="all of them") == result

@@ -1,9 +1,10 @@
-"""A sync registers a station's known defects, so that no version that passes one is promoted."""
+"""A station registers its known defects, so that no version that passes one is promoted."""
 
 import asyncio
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -191,15 +192,65 @@ def test_an_old_disk_ends_no_later_registration_and_repeats_a_lost_one(line):
     assert list_defect_ids(line) == ["crack", "dent"]
 
 
+def test_a_known_defect_is_registered_without_a_sync(line):
+    with open_station(line) as station:
+        station.add_known_defect(create_defect(line), defect_id="crack")
+        wait_until(lambda: list_defect_ids(line) == ["crack"])
+
+
+def test_a_registration_that_an_outage_has_failed_is_repeated_without_a_sync(line, monkeypatch):
+    with open_station(line) as station:
+        with monkeypatch.context() as patch:
+            failure = Mock(side_effect=errors.UnavailableError("no node answers"))
+            patch.setattr(line.client, "register_defect", failure)
+            station.add_known_defect(create_defect(line), defect_id="crack")
+        wait_until(lambda: list_defect_ids(line) == ["crack"])
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_defect_stays_registered_while_it_changes_its_id(line, monkeypatch, is_refused):
+    def check_and_unregister(*arguments, **options):
+        assert "scratch-17" in list_defect_ids(line)
+        unregister_defect(*arguments, **options)
+
+    unregister_defect = line.client.unregister_defect
+    monkeypatch.setattr(line.client, "unregister_defect", check_and_unregister)
+    with open_station(line) as station:
+        station.add_known_defect(defect := create_defect(line), defect_id="tmp-1")
+        line.sync_station(station)
+        with monkeypatch.context() as patch:
+            failure = Mock(side_effect=errors.InvalidInputError("the limit is reached"))
+            patch.setattr(line.client, "register_defect", failure)
+            station.add_known_defect(defect, defect_id="scratch-17")
+            station.remove_known_defect("tmp-1")
+            if is_refused:
+                station.sync_contributions()
+                assert list_defect_ids(line) == ["tmp-1"]
+        line.sync_station(station)
+    assert list_defect_ids(line) == ["scratch-17"]
+
+
+def test_adding_a_defect_again_ends_its_override(line):
+    with open_station(line) as station:
+        station.add_known_defect(defect := create_defect(line), defect_id="crack")
+        line.sync_station(station)
+        assert wait_for_gate(line, line.publish_vectors(defect)).block
+        station.override_known_defect("crack")
+        station.add_known_defect(defect, defect_id="crack")
+        assert not is_overridden(station)
+        line.sync_station(station)
+    assert list_defect_ids(line) == ["crack"]
+
+
 def test_a_refused_registration_is_reported_and_stops_no_contribution(line, monkeypatch):
     def refuse_defect(*_, **__):
         raise errors.InvalidInputError("the limit is reached")
 
     with open_station(line) as station:
-        station.add_known_defect(create_defect(line), defect_id="crack")
         station.confirm_batch(station.add_approved_patches(line.sample_patches(20)))
         with monkeypatch.context() as patch:
             patch.setattr(line.client, "register_defect", refuse_defect)
+            station.add_known_defect(create_defect(line), defect_id="crack")
             assert station.sync_contributions()
         assert "the limit is reached" in station.get_state().last_sync_error
         line.sync_station(station)

@@ -250,6 +250,7 @@ class Client:
     send_answer_page = _make_blocking(AsyncClient.send_answer_page)
     get_channel = _make_blocking(AsyncClient.get_channel)
     set_promotion_policy = _make_blocking(AsyncClient.set_promotion_policy)
+    check_gate = _make_blocking(AsyncClient.check_gate)
     promote_version = _make_blocking(AsyncClient.promote_version)
     preview_revert = _make_blocking(AsyncClient.preview_revert)
     apply_revert = _make_blocking(AsyncClient.apply_revert)

@@ -5,6 +5,7 @@
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 import msgspec
@@ -38,12 +39,13 @@ NO_VERSION = VersionPointer(0, "")
 
 
 class BlockingDefect(msgspec.Struct, frozen=True, kw_only=True):
-    """A registered defect that fails on `stable`, and would pass on a candidate."""
+    """A protected defect that would pass on a candidate."""
 
     defect_id: str
     station_id: str | None  # that registered it; None for an evaluation part
     contribution_ids: tuple[str, ...] = ()  # whose rows cover it on the candidate
     contributing_station_ids: tuple[str, ...] = ()
+    is_truncated: bool = False  # Further contributions may cover it.
 
 
 class GateBlock(msgspec.Struct, frozen=True, kw_only=True):
@@ -60,7 +62,7 @@ class GateResult(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     stable_version: int
     has_protected_defects: bool  # Without one, every version passes.
-    defects: tuple[BlockingDefect, ...]  # Only the first ones name their contributions.
+    defects: tuple[BlockingDefect, ...]
 
 
 class Suspension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -129,6 +131,7 @@ class Channel(msgspec.Struct, frozen=True, kw_only=True):
     head_version: int
     policy: PromotionPolicy  # of `stable`
     policy_revision: int = 0
+    gate_revision: int = 0  # rises when a change to the defects outdates the gate's results
     promoted_at: float | None = None
     promoted_by: str | None = None  # None for an automatic promotion
     reason: str | None = None
@@ -144,15 +147,33 @@ class PolicyRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     policy_revision: int | None = None  # With it, a late request undoes no later change.
 
 
-class PromotionRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class DefectName(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    defect_id: str
+    station_id: str | None = None  # None for an evaluation part
+
+
+class PromotionRequest(
+    msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True
+):
     version: _Version
     reason: _Reason
-    # None: only under `auto`, while nothing but the gate keeps `stable` behind.
-    override_gate: bool | None = None
+    override_gate: bool | None = None  # Only True overrides it.
+    # With it, an override is refused if any other protected defect would pass.
+    accepted_defects: tuple[DefectName, ...] | None = None
+
+    def __post_init__(self) -> None:
+        if self.accepted_defects is not None and not self.override_gate:
+            raise ValueError("accepted_defects needs override_gate=True")
+
+    def select_unaccepted(self, defects: Sequence[BlockingDefect]) -> list[BlockingDefect]:
+        if self.override_gate and self.accepted_defects is None:
+            return []
+        names = {(item.station_id, item.defect_id) for item in self.accepted_defects or ()}
+        return [item for item in defects if (item.station_id, item.defect_id) not in names]
 
 
 class RevertedStation(msgspec.Struct, frozen=True, kw_only=True):
-    """What a revert would retract of one station's uploads."""
+    """What a revert would retract of one station's uploads, or would promote."""
 
     station_id: str
     contribution_count: int
@@ -173,6 +194,8 @@ class RevertScope(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 class RevertPreview(msgspec.Struct, frozen=True, kw_only=True):
     scope: RevertScope
     stations: tuple[RevertedStation, ...]  # without the contributions that are already retracted
+    # What stays, and is not on `stable` yet. None from a node of release 0.6.0.
+    promoted_stations: tuple[RevertedStation, ...] | None = None
 
 
 class RevertRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -194,7 +217,10 @@ def describe_defects(block: GateBlock) -> str:
         text = f"{defect.defect_id} of {owner}"
         if defect.contribution_ids:
             text += f" (covered by {', '.join(defect.contribution_ids)}"
-            text += f" from {', '.join(defect.contributing_station_ids)})"
+            text += f" from {', '.join(defect.contributing_station_ids)}"
+            text += ", among others)" if defect.is_truncated else ")"
+        elif not defect.is_truncated:
+            text += " (not through added rows)"
         return text
 
     omitted_count = block.defect_count - len(block.defects)

@@ -26,6 +26,7 @@ from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.channels.candidates import Candidates
 from refbank.server.channels.promoter import REVIEW_INTERVAL_SECONDS, Promoter
 from refbank.server.channels.promotions import Promotions
+from refbank.server.channels.protection_monitor import ProtectionMonitor
 from refbank.server.cluster.administration import repeat_lost_revocations
 from refbank.server.cluster.backups import MAINTENANCE_INTERVAL_SECONDS, Backups
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
@@ -276,6 +277,8 @@ class Node:
         )
         self._promoter = Promoter(self.coordinator, self.channels)
         self.reporter.add_problem_source(self._promoter.list_problems)
+        self._protection_monitor = ProtectionMonitor(self.coordinator, self.channels)
+        self.reporter.add_problem_source(self._protection_monitor.list_problems)
         for pool in (self._workers, self.backlog.workers, self._compactor.workers):
             self.reporter.add_problem_source(functools.partial(pool.list_problems, config.node_id))
 
@@ -411,6 +414,7 @@ class Node:
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._promoter.follow_catalog, 60.0, changed),
                 run_periodically(self._promoter.review_lags, REVIEW_INTERVAL_SECONDS),
+                run_periodically(self._protection_monitor.start_reviews, 1.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),
                 run_periodically(self.archives.batches.workers.stop_idle_workers, 60.0),

@@ -57,6 +57,7 @@ from refbank.station.state_directory import has_features, open_state_directory
 from refbank.station.state_reader import StateReader
 from refbank.station.sync_status import SyncMonitor
 
+_REGISTRATION_TIMEOUT_SECONDS = 10.0
 _PAGE_TIMEOUT_SECONDS = 20.0  # of an answer to a verdict query; `close` waits for one page
 
 logger = logging.getLogger(__name__)
@@ -325,7 +326,17 @@ class Components:
     def _send_report(self, session_id: str) -> ReceivedReport:
         received = self.state_reader.send_report(session_id, self.is_closed)
         self._responder.start_answers(() if self.is_closed else received.queries)
+        if not self.is_closed:
+            self.register_new_defects(_REGISTRATION_TIMEOUT_SECONDS)
         return received
+
+    def register_new_defects(self, timeout_seconds: float) -> None:
+        """An outage delays the caller only briefly, since each report repeats the attempt."""
+        timeout_seconds = min(timeout_seconds, _REGISTRATION_TIMEOUT_SECONDS)
+        self.registrar.register_new_defects(
+            dataclasses.replace(self.bank, timeout_seconds=timeout_seconds),
+            functools.partial(self.binding.check_cluster, timeout_seconds),
+        )
 
     def mark_closed(self) -> None:
         self.is_closed = True

@@ -9,8 +9,10 @@ from refbank.client.calls.scoring import ScoringCalls
 from refbank.client.calls.versions import VersionCalls
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.channels import (
+    BlockingDefect,
     Channel,
     ChannelName,
+    GateResult,
     PolicyRequest,
     PromotionPolicy,
     PromotionRequest,
@@ -99,23 +101,42 @@ class ChannelCalls(ScoringCalls, VersionCalls):
         channel = await self._request("PUT", path, Channel, timeout_seconds, message=message)
         return self._adopt_channel(channel)
 
+    async def check_gate(
+        self, part_type: str, version: int, *, timeout_seconds: float = PROMOTION_TIMEOUT_SECONDS
+    ) -> GateResult:
+        """Return each protected defect that would pass on `version`, and what covers it."""
+        path, query = format_path(part_type, "gate"), {"version": version}
+        return await self._request("GET", path, GateResult, timeout_seconds, query=query)
+
     async def promote_version(
         self,
         part_type: str,
         version: int,
         *,
         reason: str,
-        override_gate: bool | None = None,
+        override_gate: bool = False,
+        accepted_defects: Sequence[BlockingDefect] | None = None,
         timeout_seconds: float = PROMOTION_TIMEOUT_SECONDS,
     ) -> Channel:
         """Move `stable` forward to `version`, which may be of any age. It is then scoreable.
 
-        Raises ConflictError if `stable` is above it, or if a registered defect that fails on
-        `stable` would pass on it and `override_gate` is False. By default the call overrides the
-        gate only under the policy "auto", where nothing else keeps `stable` behind.
+        Raises ConflictError if `stable` is above it, or if a protected defect would pass on it.
+        `override_gate` accepts all such defects, or only `accepted_defects` from `check_gate`.
         """
+        names = (
+            None
+            if accepted_defects is None
+            else [
+                {"defect_id": item.defect_id, "station_id": item.station_id}
+                for item in accepted_defects
+            ]
+        )
         message = create_message(
-            PromotionRequest, version=version, reason=reason, override_gate=override_gate
+            PromotionRequest,
+            version=version,
+            reason=reason,
+            override_gate=False if override_gate is None else override_gate,
+            accepted_defects=names,
         )
         path = format_path(part_type, "promotions")
         channel = await self._request("POST", path, Channel, timeout_seconds, message=message)
@@ -168,7 +189,8 @@ class ChannelCalls(ScoringCalls, VersionCalls):
         """Retract what was acknowledged after `to_version`, for good, and promote the result.
 
         Return that new, higher version. With `station_ids`, other stations' contributions stay.
-        Raises ConflictError if the gate refuses the result; the retractions then stand.
+        Raises ConflictError if the gate refuses the result, or if under "manual" it has an upload
+        that came after the call's start. The retractions then stand.
         """
         preview = await self.preview_revert(
             part_type, to_version, station_ids=station_ids, timeout_seconds=timeout_seconds

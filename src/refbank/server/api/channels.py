@@ -93,6 +93,7 @@ class ChannelApi:
         candidate, defects = await archive.find_manifest(version), []
         stable_version = (await read_snapshot(archive.coordinator, archive.name)).stable.version
         if version > stable_version:
+            await self._node.channels.store_failures(archive)
             stable = await archive.find_manifest(stable_version)
             defects = await gate.find_blocking_defects(archive, stable, candidate)
         result = GateResult(

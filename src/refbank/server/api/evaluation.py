@@ -42,6 +42,7 @@ from refbank.server.api.routes import (
 )
 from refbank.server.api.stations import authorize_station
 from refbank.server.archive.archive import Archive
+from refbank.server.channels.set_changes import SetChanges
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.node import Node
 from refbank.vectors import MAX_DIMENSION, Vectors
@@ -72,6 +73,7 @@ async def _read_patches(
 class EvaluationApi:
     def __init__(self, node: Node) -> None:
         self._node, self._sets, self._registrations = node, node.evaluation_sets, node.registrations
+        self._changes = SetChanges(self._sets, node.promotion_gate, node.channels)
 
     def list_endpoints(self) -> list[Endpoint]:
         parts, station = PART_TYPE + "/evaluation-parts", PART_TYPE + "/stations/{station_id}"
@@ -103,17 +105,17 @@ class EvaluationApi:
         patches = await _read_patches(
             request, archive, query, _MAX_PART_BODY_BYTES, MAX_SCORE_PATCH_COUNT
         )
-        return create_json_response(await self._sets.add_part(archive, query, patches, author))
+        return create_json_response(await self._changes.add_part(archive, query, patches, author))
 
     async def remove_evaluation_part(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, PartRemovalQuery)
         archive = await self._open_archive(request)
-        await self._sets.remove_part(archive, query, request[CREDENTIAL_KEY].subject)
+        await self._changes.remove_part(archive, query, request[CREDENTIAL_KEY].subject)
         return create_json_response(query.part_id)
 
     async def evaluate_version(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, EvaluationQuery)
-        report = await self._sets.evaluate_version(await self._open_archive(request), query)
+        report = await self._changes.evaluate_version(await self._open_archive(request), query)
         return create_json_response(report)
 
     async def _list_defects(

@@ -41,7 +41,7 @@ class Promoter:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._promotions, self._runs = promotions, SingleFlight()
         self._slots = asyncio.Semaphore(_CONCURRENT_RUN_COUNT)
-        self._changes, self._revocation_count = self._catalog.watch_part_types(), 0
+        self._changes = self._catalog.watch_part_types()
         self._lags: dict[str, _Lag] = {}
         self._presented_names: set[str] = set()
 
@@ -50,7 +50,7 @@ class Promoter:
         state = self._catalog.channels.get(name)
         if state is None or state.policy == "manual":
             return None
-        rules = state.suspension, state.presented_version, len(self._catalog.revoked_ids)
+        rules = state.suspension, state.presented_version
         return self._catalog.get_signed_head(name), rules
 
     def _is_responsible(self, name: str) -> bool:
@@ -96,11 +96,7 @@ class Promoter:
 
     async def follow_catalog(self) -> None:
         """Call it after each change of the catalog."""
-        names = set(self._changes.take_names())
-        if (count := len(self._catalog.revoked_ids)) != self._revocation_count:
-            names.update(self._lags)  # A revoked station's registrations end.
-            self._revocation_count = count
-        for name in names:
+        for name in self._changes.take_names():
             self._update_lag(name)
             self._start_run(name, -1.0)
 
@@ -116,9 +112,9 @@ class Promoter:
         )
         if state.block is not None:
             return (
-                f"{prefix}, on which {describe_defects(state.block)}. Retract those contributions. "
-                "If they are right, dismiss the defects, or run `refbank channel promote` with "
-                "--override-gate."
+                f"{prefix}, on which {describe_defects(state.block)}. Retract the covering "
+                "contributions, or undo what has raised the threshold. Otherwise dismiss the "
+                "defects, or run `refbank channel promote` with --override-gate."
             )
         if state.suspension is not None and lag.judged_inputs == self._get_gate_inputs(name):
             cause = "A station shows that the cluster has" if state.suspension.lost_revision else ""

@@ -6,8 +6,8 @@ import asyncio
 import functools
 import logging
 import time
-from collections.abc import Sequence
-from typing import Protocol
+from collections.abc import Callable, Sequence
+from weakref import WeakKeyDictionary
 
 import msgspec
 
@@ -31,6 +31,7 @@ from refbank.protocol.records import LedgerRecord, compute_first_sequence, creat
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
 from refbank.server.channels.candidates import Candidates, has_lost_shards, is_recent
+from refbank.server.channels.earlier_versions import find_passing_version
 from refbank.server.channels.store import (
     ChannelSnapshot,
     read_snapshot,
@@ -44,24 +45,15 @@ from refbank.server.cluster.catalog import (
     decode_first_version,
     decode_head,
 )
-from refbank.server.concurrency import start_background_task
+from refbank.server.concurrency import SharedCall, start_background_task
 from refbank.server.ingest.gate_revisions import confirm_state
+from refbank.server.quality.gate import PromotionGate, StableReview
 from refbank.server.scoring.placement import Placement
 
 REQUEST_WAIT_SECONDS = 20.0  # After it, the caller repeats its request.
 _MAX_LISTED_COUNT = 5  # of defects, and of each one's contributions, since the catalog holds them
 
 logger = logging.getLogger(__name__)
-
-
-class Gate(Protocol):
-    """Both results are current as of a quorum read within the call."""
-
-    async def has_registrations(self, archive: Archive) -> bool: ...
-
-    async def find_blocking_defects(
-        self, archive: Archive, stable: Manifest, candidate: Manifest
-    ) -> list[BlockingDefect]: ...
 
 
 def _create_block(previous: GateBlock | None, defects: Sequence[BlockingDefect]) -> GateBlock:
@@ -73,6 +65,8 @@ def _create_block(previous: GateBlock | None, defects: Sequence[BlockingDefect])
                 defect,
                 contribution_ids=defect.contribution_ids[:_MAX_LISTED_COUNT],
                 contributing_station_ids=defect.contributing_station_ids[:_MAX_LISTED_COUNT],
+                is_truncated=defect.is_truncated
+                or len(defect.contribution_ids) > _MAX_LISTED_COUNT,
             )
             for defect in defects[:_MAX_LISTED_COUNT]
         ),
@@ -81,9 +75,11 @@ def _create_block(previous: GateBlock | None, defects: Sequence[BlockingDefect])
 
 def _is_judgment_current(judged: ChannelSnapshot, current: ChannelSnapshot) -> bool:
     """Return whether nothing but the head and the candidate has changed."""
-    old, new = judged.state, current.state
-    old_rules, new_rules = ((s.gate_revision, s.policy, s.suspension) for s in (old, new))
-    return old_rules == new_rules and new.stable is not None and judged.stable == current.stable
+    old, new = (
+        (s.stable, s.removal_revision, s.state.gate_revision, s.state.policy, s.state.suspension)
+        for s in (judged, current)
+    )
+    return old == new and current.state.stable is not None
 
 
 class Promotions:
@@ -95,11 +91,14 @@ class Promotions:
         archives: Archives,
         placement: Placement,
         candidates: Candidates,
-        gate: Gate,
+        gate: PromotionGate,
     ) -> None:
         self._catalog, self._archives, self._placement = catalog, archives, placement
         self._candidates, self._gate = candidates, gate
         self._preparations: dict[tuple[str, str], asyncio.Task[VersionPointer]] = {}
+        self._reviews = WeakKeyDictionary[Archive, SharedCall[StableReview]]()
+        # The last head below which no version passes, after `stable` and `gate_revision`.
+        self._searched_versions = WeakKeyDictionary[Archive, tuple[int, int, int]]()
 
     def _list_recipients(self, archive: Archive) -> set[Member]:
         return {*archive.list_group(), *self._placement.get_replicas(archive.name)}
@@ -120,18 +119,55 @@ class Promotions:
         return msgspec.structs.replace(state, stable=snapshot.stable, block=block)
 
     async def release_stable(self, archive: Archive) -> None:
-        """Let `stable` follow the head again if no policy, suspension or defect keeps it back."""
-        while (snapshot := await read_snapshot(archive.coordinator, archive.name)).state.stable:
+        """Let `stable` follow the head exactly if no policy, suspension or defect keeps it back."""
+        while True:
+            snapshot = await read_snapshot(archive.coordinator, archive.name)
             state = await self._apply_policy(archive, snapshot, snapshot.state)
-            recipients = self._list_recipients(archive)
-            if state.stable or await write_state(archive, snapshot, state, recipients=recipients):
+            if (state.stable is None) == (snapshot.state.stable is None) or await write_state(
+                archive, snapshot, state, recipients=self._list_recipients(archive)
+            ):
                 return
+
+    async def _store_failures(self, archive: Archive) -> StableReview:
+        snapshot = await read_snapshot(archive.coordinator, archive.name)
+        while (stable := snapshot.state.stable) is not None and stable.version > 0:
+            manifest = await archive.find_manifest(stable.version)
+            first_version = decode_first_version(snapshot.result.records)
+            review = await self._gate.review_stable(archive, manifest, first_version)
+            # Only a promotion can have overridden these failures meanwhile.
+            while snapshot.state.stable == stable:
+                if review.record is None or await write_state(
+                    archive,
+                    snapshot,
+                    snapshot.state,
+                    record=review.record,
+                    recipients=archive.list_group(),
+                ):
+                    return review
+                snapshot = await read_snapshot(archive.coordinator, archive.name)
+        return StableReview()
+
+    async def store_failures(self, archive: Archive) -> StableReview:
+        """Protect the defects that fail on `stable` now.
+
+        Call it before a change that could let them pass there, and before a result is shown.
+        """
+        call = functools.partial(self._store_failures, archive)
+        return await self._reviews.setdefault(archive, SharedCall()).run_call(call)
+
+    async def review_protections(self, name: str) -> StableReview | None:
+        """Return None while good parts are being added."""
+        archive = await self._archives.open_archive(name)
+        await self.release_stable(archive)
+        if await self._gate.is_adding_good_parts(archive):
+            return None
+        return await self.store_failures(archive)
 
     async def _find_blocking_defects(
         self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest
     ) -> list[BlockingDefect]:
         stable = await archive.find_manifest(snapshot.stable.version)
-        return await self._gate.find_blocking_defects(archive, stable, candidate)
+        return await self._gate.find_blocking_defects(archive, stable, candidate, _MAX_LISTED_COUNT)
 
     async def _prepare_candidate(
         self, archive: Archive, manifest: Manifest, timeout_seconds: float | None
@@ -219,6 +255,26 @@ class Promotions:
         survivor = await archive.read_manifest(candidate.previous_digest or stable.digest)
         return candidate if state.presented_version > survivor.version else None
 
+    async def _find_earlier_version(
+        self,
+        archive: Archive,
+        snapshot: ChannelSnapshot,
+        blocked: Manifest,
+        defects: Sequence[BlockingDefect],
+    ) -> Manifest | None:
+        stable_version, revision = snapshot.stable.version, snapshot.state.gate_revision
+        searched = self._searched_versions.get(archive, (0, 0, 0))
+        min_version = 1 + (
+            searched[2] if searched[:2] == (stable_version, revision) else stable_version
+        )
+        judge_version = functools.partial(self._find_blocking_defects, archive, snapshot)
+        candidate = await find_passing_version(
+            archive, stable_version, min_version, blocked, defects, judge_version
+        )
+        if candidate is None:
+            self._searched_versions[archive] = stable_version, revision, blocked.version
+        return candidate
+
     async def _move_automatically(
         self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest
     ) -> bool:
@@ -228,9 +284,20 @@ class Promotions:
         )
         if (state := await self._apply_policy(archive, snapshot, snapshot.state)).stable is None:
             return await write(state)
+        await self.store_failures(archive)
         if not (defects := await self._find_blocking_defects(archive, snapshot, candidate)):
             return await self._move_stable(archive, snapshot, candidate)
         state = msgspec.structs.replace(state, block=_create_block(state.block, defects))
+        try:
+            if state.suspension is None and (
+                earlier := await self._find_earlier_version(archive, snapshot, candidate, defects)
+            ):
+                await self._move_stable(archive, snapshot, earlier)
+                return False
+        except UnavailableError:  # An old version can take long to load.
+            if state != snapshot.state:
+                await write(state)
+            raise
         return state == snapshot.state or await write(state)
 
     async def maintain_stable(self, name: str, *, runs_gate: bool) -> None:
@@ -331,42 +398,57 @@ class Promotions:
             state = await self._apply_policy(archive, snapshot, state)
             await write_state(archive, snapshot, state, recipients=self._list_recipients(archive))
 
-    async def _check_gate(
-        self, archive: Archive, snapshot: ChannelSnapshot, manifest: Manifest, *, overrides: bool
-    ) -> str:
-        """Return what the audit log says about the gate, or raise if it refuses the version."""
-        try:
-            defects = await self._find_blocking_defects(archive, snapshot, manifest)
-        except UnavailableError:
-            if not overrides:
-                raise
-            return ", without a result of the gate"
-        if defects and not overrides:
+    async def _create_promotion_record(
+        self,
+        archive: Archive,
+        snapshot: ChannelSnapshot,
+        manifest: Manifest,
+        request: PromotionRequest,
+        author: str,
+    ) -> LedgerRecord:
+        """Raise if the gate has no result, or refuses the version."""
+        await self.store_failures(archive)
+        defects = await self._find_blocking_defects(archive, snapshot, manifest)
+        if unaccepted := request.select_unaccepted(defects):
+            remedy = (
+                "The override does not name them, so review them and repeat it"
+                if request.override_gate
+                else "Retract those contributions, dismiss the defects, or promote it with "
+                "override_gate=True (--override-gate)"
+            )
             raise ConflictError(
                 f"version={manifest.version} of part_type={archive.name!r} is not promoted: "
-                f"{describe_defects(_create_block(None, defects))}. Retract those contributions, "
-                "dismiss the defects, or promote it with override_gate=True (--override-gate)"
+                f"{describe_defects(_create_block(None, unaccepted))}. {remedy}"
             )
-        return f", although {describe_defects(_create_block(None, defects))}" if defects else ""
+        remark = f", although {describe_defects(_create_block(None, defects))}" if defects else ""
+        record = create_audit_record(
+            "promotion",
+            author=author,
+            reason=request.reason,
+            description=f"version={manifest.version}{remark}",
+        )
+        first_version = decode_first_version(snapshot.result.records)
+        return await self._gate.add_override(archive, record, defects, first_version)
 
     async def promote_version(
-        self, archive: Archive, request: PromotionRequest, author: str
+        self,
+        archive: Archive,
+        request: PromotionRequest,
+        author: str,
+        check_snapshot: Callable[[ChannelSnapshot], None] = lambda _: None,
     ) -> ChannelSnapshot:
-        """Return a state in which `stable` is at least the version."""
+        """Return a state in which `stable` is at least the version.
+
+        `check_snapshot` may refuse the state on which the promotion is conditional.
+        """
         manifest = await archive.find_manifest(request.version)
         while True:
             snapshot = await read_snapshot(archive.coordinator, archive.name)
             if snapshot.stable.version >= manifest.version:
                 await confirm_state(archive)
                 return snapshot
-            overrides = request.override_gate
-            if overrides is None:
-                overrides = snapshot.state.policy == "auto" and not snapshot.state.suspension
-            remark = await self._check_gate(archive, snapshot, manifest, overrides=overrides)
-            record = create_audit_record(
-                "promotion",
-                author=author,
-                reason=request.reason,
-                description=f"version={manifest.version}{remark}",
+            check_snapshot(snapshot)
+            record = await self._create_promotion_record(
+                archive, snapshot, manifest, request, author
             )
             await self._move_stable(archive, snapshot, manifest, record)

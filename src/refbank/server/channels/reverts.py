@@ -25,6 +25,7 @@ from refbank.protocol.ledger import ContributionRecord, Retraction
 from refbank.protocol.limits import MAX_SEQUENCE, PAGE_SIZE
 from refbank.protocol.records import create_audit_record
 from refbank.server.channels.promotions import REQUEST_WAIT_SECONDS, Promotions
+from refbank.server.channels.store import ChannelSnapshot, read_snapshot
 from refbank.server.cluster.catalog import decode_head
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.ingest.retractions import Retractions
@@ -56,30 +57,36 @@ def _describe_scope(scope: RevertScope, records: Sequence[ContributionRecord]) -
 
 
 class Reverts(Retractions):
-    async def _list_records(
-        self, snapshot: LedgerSnapshot, scope: RevertScope
+    async def _list_later_records(
+        self, snapshot: LedgerSnapshot, after_version: int, version: int, further_ids: Sequence[str]
     ) -> list[ContributionRecord]:
-        target = await self._archive.find_manifest(scope.to_version)
-        station_ids = None if scope.station_ids is None else set(scope.station_ids)
+        """Return the contributions up to `version` and `further_ids`, unless they are earlier."""
+        base = await self._archive.find_manifest(after_version)
 
         def list_records() -> list[ContributionRecord]:
             listed = self._history.list_contributions(
-                scope.head_version, None, target.next_vector_id - 1, MAX_SEQUENCE // 2
+                version, None, base.next_vector_id - 1, MAX_SEQUENCE // 2
             )
-            ids = [*(record.receipt.contribution_id for record in listed), *scope.unpublished_ids]
-            return [
-                record
-                for record in snapshot.find_records(list(dict.fromkeys(ids))).values()
-                if record.version is None or record.version > scope.to_version
-                if station_ids is None or record.receipt.station_id in station_ids
-            ]
+            ids = [*(record.receipt.contribution_id for record in listed), *further_ids]
+            records = snapshot.find_records(list(dict.fromkeys(ids))).values()
+            return [r for r in records if r.version is None or r.version > after_version]
 
         return await self._read_locally(list_records)
+
+    async def _list_records(
+        self, snapshot: LedgerSnapshot, scope: RevertScope
+    ) -> list[ContributionRecord]:
+        records = await self._list_later_records(
+            snapshot, scope.to_version, scope.head_version, scope.unpublished_ids
+        )
+        station_ids = None if scope.station_ids is None else set(scope.station_ids)
+        return [r for r in records if station_ids is None or r.receipt.station_id in station_ids]
 
     async def preview_revert(
         self, to_version: int, station_ids: tuple[str, ...] | None
     ) -> RevertPreview:
         await self._archive.find_manifest(to_version)
+        stable = (await read_snapshot(self._coordinator, self._name)).stable
         snapshot = await self.read_ledger(list_ledger_keys(self._name))
         head = decode_head(snapshot.records, self._name)
         scope = RevertScope(
@@ -89,7 +96,29 @@ class Reverts(Retractions):
             unpublished_ids=tuple(snapshot.unpublished),
         )
         records = await self._list_records(snapshot, scope)
-        return RevertPreview(scope=scope, stations=_summarize_stations(records))
+        reverted_ids = {record.receipt.contribution_id for record in records}
+        later = await self._list_later_records(
+            snapshot, stable.version, scope.head_version, scope.unpublished_ids
+        )
+        promoted = [r for r in later if r.receipt.contribution_id not in reverted_ids]
+        return RevertPreview(
+            scope=scope,
+            stations=_summarize_stations(records),
+            promoted_stations=_summarize_stations(promoted),
+        )
+
+    async def _list_unseen_records(
+        self, scope: RevertScope, version: int
+    ) -> list[ContributionRecord]:
+        """Return what `version` has of the contributions that came after the preview."""
+        snapshot = await self.read_ledger(list_ledger_keys(self._name))
+        records = await self._list_later_records(snapshot, scope.head_version, version, ())
+        seen_ids = set(scope.unpublished_ids)
+        return [
+            record
+            for record in records
+            if record.receipt.contribution_id not in seen_ids and record.retraction is None
+        ]
 
     async def _retract_records(
         self, request: RevertRequest, records: Sequence[ContributionRecord], author: str
@@ -151,8 +180,23 @@ class Reverts(Retractions):
         await self._retract_records(request, records, author)
         version = await self._wait_until_applied([r.receipt.contribution_id for r in records])
         promotion = PromotionRequest(version=version, reason=request.reason, override_gate=False)
+        unseen = await self._list_unseen_records(scope, version)
+
+        def check_snapshot(channel: ChannelSnapshot) -> None:
+            """Under `auto`, later uploads need no decision."""
+            is_held = channel.state.policy == "manual" or channel.state.suspension is not None
+            if is_held and (stations := _summarize_stations(unseen)):
+                counts = [f"{s.contribution_count} of {s.station_id}" for s in stations[:20]]
+                raise ConflictError(
+                    f"version={version} is not promoted, because it has {len(unseen)} "
+                    f"contributions that came after the preview ({', '.join(counts)}); repeat the "
+                    "revert to review them, or evaluate and promote that version"
+                )
+
         try:
-            snapshot = await promotions.promote_version(self._archive, promotion, author)
+            snapshot = await promotions.promote_version(
+                self._archive, promotion, author, check_snapshot
+            )
         except ConflictError as error:
             raise ConflictError(f"the contributions are retracted, but {error}") from error
         return RevertResult(version=version, stable=snapshot.create_channel("stable"))

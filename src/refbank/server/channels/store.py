@@ -35,6 +35,10 @@ class ChannelSnapshot:
     def stable(self) -> VersionPointer:
         return self.state.stable or self.head
 
+    @property
+    def removal_revision(self) -> int:
+        return self.result.get_revision(keys.REMOVAL_MARKERS + self.name)
+
     def create_channel(self, channel: ChannelName) -> Channel:
         state = self.state
         pointer = self.stable if channel == "stable" else self.head
@@ -47,6 +51,7 @@ class ChannelSnapshot:
             head_version=self.head.version,
             policy=state.policy,
             policy_revision=state.policy_revision,
+            gate_revision=state.gate_revision,
             is_suspended=state.suspension is not None,
             awaits_decisions=state.suspension is not None and not state.suspension.is_repeated,
             **{field: getattr(state, field) for field in details},
@@ -70,7 +75,8 @@ class ChannelSnapshot:
 
 
 async def read_snapshot(coordinator: Coordinator, name: str) -> ChannelSnapshot:
-    reads = [prefix + name for prefix in (keys.HEADS, keys.CHANNELS, keys.ROLLBACKS)]
+    prefixes = keys.HEADS, keys.CHANNELS, keys.ROLLBACKS, keys.REMOVAL_MARKERS
+    reads = [prefix + name for prefix in prefixes]
     result = await coordinator.transact(reads=[*reads, keys.FIRST_VERSION])
     head, state = decode_head(result.records, name), decode_channel_state(result.records, name)
     return ChannelSnapshot(name, head.pointer if head else NO_VERSION, state, result)
@@ -85,10 +91,10 @@ async def write_state(
     record: LedgerRecord | None = None,
     recipients: Iterable[Member] | None = None,
 ) -> bool:
-    """Return False if the state has changed since `snapshot`, or with `requires_head` the head."""
+    """Return False after a change to the state, a removal, or with `requires_head` a commit."""
     name = archive.name
     refuse_after_rollback(snapshot.result.records, name)
-    checked_keys = [keys.CHANNELS + name, keys.ROLLBACKS + name]
+    checked_keys = [keys.CHANNELS + name, keys.ROLLBACKS + name, keys.REMOVAL_MARKERS + name]
     if requires_head or snapshot.state.stable is None or snapshot.head == NO_VERSION:
         checked_keys.append(keys.HEADS + name)
     puts = {keys.CHANNELS + name: msgspec.json.encode(state)}

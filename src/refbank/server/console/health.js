@@ -11,6 +11,7 @@ import { createTable, defineNumber, defineProse, defineText } from "./table.js";
 const PROBLEM_TABS = new Map([
   ["uploads_held", "held"],
   ["stable_behind", "release"],
+  ["defects_unprotected", "release"],
   ["promotion_lost", "release"],
 ]);
 // Their subject is not a part type, even if one has that name.

@@ -4,11 +4,16 @@ import { formatApiPath } from "./api.js";
 import { CONTRIBUTION_COLUMN, PART_TYPE_COLUMN, STATION_COLUMN, defineAge } from "./columns.js";
 import { createDecisionButton, sendChange } from "./decisions.js";
 import { createElement } from "./elements.js";
-import { createMessage, formatNames, formatQuantity } from "./formats.js";
+import { createMessage, formatQuantity } from "./formats.js";
 import { readEach, readJson } from "./resources.js";
+import { replaceParameters } from "./routes.js";
 import { createTable, defineNumber, defineProse } from "./table.js";
 
 const WAITING_LIMIT_SECONDS = 900; // as in deploy/alerts.yml
+
+// The uploads that matched when the reviewer last opened, searched, sorted or paged the list.
+let selectedIds = new Set();
+addEventListener("hashchange", () => (selectedIds = new Set()));
 
 export function countHeldUploads(items) {
   return items.reduce((count, item) => count + (item.held_count ?? 0), 0);
@@ -19,10 +24,13 @@ export function readHeldUploads(context, { part_type: { name } }) {
 }
 
 function createScope(uploads, consequence) {
-  const listNames = (field) => formatNames([...new Set(uploads.map((upload) => upload[field]))]);
   const rowCount = uploads.reduce((count, upload) => count + upload.row_count, 0);
-  const scope = `${formatQuantity(rowCount, "row")} from ${listNames("station_id")}, for ${listNames("part_type")}.`;
-  return [createElement("p", {}, createElement("b", {}, scope)), createElement("p", {}, consequence)];
+  const createItem = ({ contribution_id: id, station_id: stationId, part_type: name, row_count: count }) =>
+    createElement("li", {}, `${id.slice(0, 8)}: ${formatQuantity(count, "row")} from ${stationId}, for ${name}`);
+  return [
+    createElement("ul", { "aria-label": "Uploads" }, uploads.map(createItem)),
+    createElement("p", {}, createElement("b", {}, `${formatQuantity(rowCount, "row")} in all. `), consequence),
+  ];
 }
 
 function listUploadSteps(uploads, resource, options) {
@@ -80,15 +88,30 @@ export function createReviewButtons(context, uploads, suffix = "") {
   ];
 }
 
+// The buttons decide on no other page's uploads, and a refresh adds none to them.
+function createBulkButtons(context, shown, matches, isLoading) {
+  if (selectedIds.size === 0 && !isLoading) selectedIds = new Set(matches.map((upload) => upload.contribution_id));
+  const uploads = shown.filter((upload) => selectedIds.has(upload.contribution_id));
+  const newCount = selectedIds.size > 0 ? shown.length - uploads.length : 0;
+  const suffix = uploads.length === 1 ? " this upload" : ` these ${formatQuantity(uploads.length, "upload")}`;
+  const attributes = { "data-key": "include", onclick: () => replaceParameters({}) };
+  return [
+    newCount > 0 && createElement("button", attributes, `Include ${formatQuantity(newCount, "new upload")}`),
+    uploads.length > 0 && createReviewButtons(context, uploads, suffix),
+  ];
+}
+
 export function createHeldList(context, items) {
   const { now, partType, stationId } = context;
   const holding = items.filter((item) => item.held_count !== 0); // It is null without a quorum.
-  const { results, notices } = readEach(context, holding, "Held uploads", (item) => readHeldUploads(context, item));
-  const formatSuffix = (count) => (count === 1 ? " this upload" : ` these ${formatQuantity(count, "upload")}`);
+  const { results, notices, isLoading } = readEach(context, holding, "Held uploads", (item) =>
+    readHeldUploads(context, item),
+  );
   return createTable({
     label: "held uploads",
     prefix: stationId && "held-",
-    searchHint: !stationId && "Search by station, part type or reason",
+    searchHint: !stationId && "Search by station or part type",
+    searchesNames: true,
     emptyText: "No upload awaits a review.",
     notices,
     records: results
@@ -96,7 +119,7 @@ export function createHeldList(context, items) {
       .filter((upload) => !stationId || upload.station_id === stationId),
     getKey: (upload) => upload.contribution_id,
     defaultSort: "-Held",
-    createTools: (matches) => matches.length > 0 && createReviewButtons(context, matches, formatSuffix(matches.length)),
+    createTools: (shown, matches) => createBulkButtons(context, shown, matches, isLoading),
     columns: {
       Upload: CONTRIBUTION_COLUMN,
       Station: !stationId && STATION_COLUMN,

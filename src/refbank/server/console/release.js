@@ -17,10 +17,10 @@ import {
   createSelect,
   createToolbar,
 } from "./elements.js";
-import { formatCount, formatDistance, formatNames, formatQuantity, formatShare, formatTime } from "./formats.js";
+import { formatCount, formatDistance, formatQuantity, formatShare, formatTime } from "./formats.js";
 import { readManifests } from "./part-types.js";
 import { createWhenLoaded, readJson } from "./resources.js";
-import { formatChangedHref, replaceParameters } from "./routes.js";
+import { formatChangedHref, readRoute, replaceParameters } from "./routes.js";
 import { createTable, defineNumber, defineText } from "./table.js";
 
 const POLICY_DESCRIPTIONS = {
@@ -44,11 +44,19 @@ function createPolicyChange(channel, policy) {
   };
 }
 
-// Without an override, the node runs the gate again. So `gate` may be outdated or undefined.
+// The node runs the gate again, and an override accepts only the defects that the dialog lists. So
+// `gate` may be outdated or undefined.
 function createPromotion({ part_type: name, version: stableVersion }, version, gate) {
-  const defectIds = gate?.defects.map((defect) => defect.defect_id) ?? [];
-  const sendPromotion = (reason, overridesGate) =>
-    sendChange("POST", formatApiPath(name, "promotions"), { body: { version, reason, override_gate: overridesGate } });
+  const defects = gate?.defects.map(({ defect_id, station_id }) => ({ defect_id, station_id })) ?? [];
+  const createItem = ({ defect_id: id, station_id: stationId }) =>
+    createElement("li", {}, `${id} of ${stationId ? `station ${stationId}` : "the evaluation set"}`);
+  const sendPromotion = async (reason, overridesGate) => {
+    const override = overridesGate && { accepted_defects: defects };
+    const body = { version, reason, override_gate: overridesGate, ...override };
+    const reply = await sendChange("POST", formatApiPath(name, "promotions"), { body });
+    if (readRoute().parameters.version === String(version)) replaceParameters({ version: null });
+    return reply;
+  };
   return {
     title: `Promote version ${version} of ${name}?`,
     verb: "Promote",
@@ -58,9 +66,10 @@ function createPromotion({ part_type: name, version: stableVersion }, version, g
         {},
         `Stations on stable move from version ${stableVersion} to ${version} within seconds. Stable never goes back.`,
       ),
-      defectIds.length > 0 && createCallout("bad", `These defects would pass inspection: ${formatNames(defectIds)}.`),
+      defects.length > 0 &&
+        createCallout("bad", "These defects would pass inspection:", createElement("ul", {}, defects.map(createItem))),
     ],
-    option: defectIds.length > 0 && { text: "Override the gate: I accept that these defects pass", isRequired: true },
+    option: defects.length > 0 && { text: "Override the gate: I accept that these defects pass", isRequired: true },
     listSteps: (reason, overridesGate) => [{ key: version, send: () => sendPromotion(reason, overridesGate) }],
     outcome: `Version ${version} of ${name} is promoted.`,
   };
@@ -74,7 +83,7 @@ function createGateResult({ partType }, gate) {
     return createCallout(
       "good",
       createElement("b", {}, "The gate passes. "),
-      "Every protected defect that fails on stable also fails on this version.",
+      "Every protected defect fails on this version, or it has the rows of stable.",
     );
   }
   const listLinks = (ids, create) => ids.map((id, index) => [index > 0 && ", ", create(partType, id)]);
@@ -92,7 +101,7 @@ function createGateResult({ partType }, gate) {
       ),
       "Covered by": defineText(
         (d) => d.contribution_ids.join(" "),
-        (_, d) => listLinks(d.contribution_ids, createContributionLink),
+        (_, d) => [listLinks(d.contribution_ids, createContributionLink), d.is_truncated && ", …"],
       ),
       From: defineText(
         (d) => d.contributing_station_ids.join(" "),
@@ -252,6 +261,18 @@ function createAddedContributions(context, stableVersion, version) {
   });
 }
 
+function createNewestLink({ head_version: version }) {
+  return createLink(formatChangedHref({ version }), `Compare version ${version}`);
+}
+
+function createPromotedNotice(channel, version) {
+  const state = version === channel.version ? "is stable now" : `is older than stable, which is ${channel.version} now`;
+  return createSection(
+    "Candidate",
+    createCallout("neutral", `Version ${version} ${state}. `, createNewestLink(channel)),
+  );
+}
+
 function createCandidate(context, item, channel, version, gate) {
   const manifests = (readManifests(context, item).value ?? []).filter((manifest) => manifest.version > channel.version);
   const times = new Map([[version, null], ...manifests.map((manifest) => [manifest.version, manifest.created_at])]);
@@ -259,10 +280,6 @@ function createCandidate(context, item, channel, version, gate) {
     .sort(([a], [b]) => b - a)
     .map(([key, time]) => [String(key), time ? `${key}, ${formatTime(time)}` : key]);
   const tone = gate.value?.defects.length > 0 ? "danger" : "primary";
-  const newestLink = createLink(
-    formatChangedHref({ version: channel.head_version }),
-    `Compare version ${channel.head_version}`,
-  );
   return createSection(
     "Candidate",
     createToolbar(
@@ -271,7 +288,7 @@ function createCandidate(context, item, channel, version, gate) {
         createPromotion(channel, version, gate.value),
       ),
     ),
-    channel.head_version > version && createNote("There is a newer version. ", newestLink),
+    channel.head_version > version && createNote("There is a newer version. ", createNewestLink(channel)),
     createWhenLoaded(gate, "The gate's result", (result) => createGateResult(context, result)),
   );
 }
@@ -279,11 +296,9 @@ function createCandidate(context, item, channel, version, gate) {
 function createRelease(context, item, channel) {
   const { partType, parameters } = context;
   const [requested, otherPolicy] = [Number(parameters.version), channel.policy === "auto" ? "manual" : "auto"];
-  const version =
-    Number.isInteger(requested) && requested > channel.version && requested <= channel.head_version
-      ? requested
-      : channel.head_version;
-  const hasCandidate = version > channel.version;
+  const isRequested = Number.isInteger(requested) && requested > 0 && requested <= channel.head_version;
+  const version = Math.max(isRequested ? requested : channel.head_version, channel.version);
+  const [hasCandidate, isBehind] = [version > channel.version, channel.head_version > channel.version];
   // The URL fixes the candidate, so that a newer version never replaces the one under review.
   if (hasCandidate && version !== requested) queueMicrotask(() => replaceParameters({ version }));
   const promotion =
@@ -301,7 +316,7 @@ function createRelease(context, item, channel) {
   const stable = createSection(
     "Stable",
     createFacts({
-      Version: `${channel.version || "none yet"}${hasCandidate || !channel.version ? "" : ", the newest"}`,
+      Version: `${channel.version || "none yet"}${isBehind || !channel.version ? "" : ", the newest"}`,
       Promoted: promotion,
       Policy: channel.policy,
     }),
@@ -316,7 +331,7 @@ function createRelease(context, item, channel) {
   const setRevision = parts.value && `${parts.value.length} ${Math.max(...parts.value.map((part) => part.added_at))}`;
   const gateOptions = {
     query: { version },
-    revision: `${channel.version} ${channel.head_version} ${setRevision}`,
+    revision: `${channel.version} ${channel.head_version} ${channel.gate_revision} ${setRevision}`,
     timeoutSeconds: LONG_TIMEOUT_SECONDS,
   };
   const gate =
@@ -331,7 +346,12 @@ function createRelease(context, item, channel) {
         ),
   );
   return [
-    createColumns(stable, hasCandidate && createCandidate(context, item, channel, version, gate)),
+    createColumns(
+      stable,
+      hasCandidate
+        ? createCandidate(context, item, channel, version, gate)
+        : isBehind && createPromotedNotice(channel, requested),
+    ),
     createSection("Detection on the evaluation set", evaluation),
     hasCandidate &&
       createSection(

@@ -44,5 +44,6 @@ export function readEach({ status, parameters }, items, subject, read) {
     notices.push(state === "are loading" ? createNote(`${text}…`) : createCallout("bad", text, createMessage(cause)));
   }
   const results = entries.flatMap(([item, { value }]) => (value === undefined ? [] : [[item, value]]));
-  return { results, notices };
+  const isLoading = entries.some(([, entry]) => describeState(entry, status.has_quorum) === "are loading");
+  return { results, notices, isLoading };
 }

@@ -36,6 +36,20 @@ function selectMatches(records, columns, searchText) {
   });
 }
 
+// For a table whose matches are decided together. It searches no prose, which can name other stations.
+// A word matches the start of a name's segment, or only whole names if it equals one and has no "*".
+function selectNamedMatches(records, columns, searchText) {
+  const searched = columns.filter((column) => !column.isNumeric && !column.isProse);
+  const listNames = (record) => searched.map((column) => (column.getValue(record) ?? "").toLowerCase());
+  const allNames = new Set(records.flatMap(listNames));
+  const words = searchText.toLowerCase().split(/\s+/).filter(Boolean);
+  const isMatch = (word, name) =>
+    allNames.has(word)
+      ? name === word
+      : ["-", "_", "."].some((separator) => (separator + name).includes(separator + word.replace(/\*$/, "")));
+  return records.filter((record) => words.every((word) => listNames(record).some((name) => isMatch(word, name))));
+}
+
 function compareRanks(a, b) {
   return typeof a === "string" ? COLLATOR.compare(a, b) : a - b;
 }
@@ -89,7 +103,8 @@ function getColumnClass(column) {
 
 // `columns` maps each heading to its definition; one without any value is omitted. `defaultSort` is
 // a heading, after "-" for descending order. `prefix` separates the parameters of several tables.
-// `createTools` takes the records that match the search. `notices` say what `records` may lack.
+// `createTools` takes the records of the page, and all that match the search. `notices` say what
+// `records` may lack.
 export function createTable(options) {
   const { label, records, getKey, defaultSort, searchHint, emptyText, createTools, notices = [] } = options;
   const [prefix, isIncomplete] = [options.prefix ?? "", notices.length > 0];
@@ -103,7 +118,8 @@ export function createTable(options) {
   const findColumn = (sort) => columns.find((column) => column.name === sort?.replace(/^-/, ""));
   const sort = [parameters[sortKey], formatSort(defaultSort)].find(findColumn) ?? columns[0]?.name ?? "";
   const [sorted, isDescending, searchText] = [findColumn(sort), sort.startsWith("-"), parameters[searchKey] ?? ""];
-  const matches = sortRecords(selectMatches(records, columns, searchText), sorted, isDescending, columns[0]);
+  const select = options.searchesNames ? selectNamedMatches : selectMatches;
+  const matches = sortRecords(select(records, columns, searchText), sorted, isDescending, columns[0]);
   const pageCount = Math.max(Math.ceil(matches.length / PAGE_ROW_COUNT), 1);
   const page = Math.min(Math.max(parseInt(parameters[pageKey]) || 1, 1), pageCount);
 
@@ -119,7 +135,8 @@ export function createTable(options) {
     const attributes = { class: getColumnClass(column), "data-label": column.heading, "data-key": column.name };
     return createElement("td", attributes, !isEmpty(value) && column.createCell(value, record));
   };
-  const rows = matches.slice((page - 1) * PAGE_ROW_COUNT, page * PAGE_ROW_COUNT).map((record) =>
+  const shown = matches.slice((page - 1) * PAGE_ROW_COUNT, page * PAGE_ROW_COUNT);
+  const rows = shown.map((record) =>
     createElement(
       "tr",
       { "data-key": getKey(record) },
@@ -146,7 +163,7 @@ export function createTable(options) {
         searchText ? `${formatCount(matches.length)} of ${total}` : `${total} in all`,
       ),
     ],
-    createElement("span", { class: "tools" }, createTools?.(matches)),
+    createElement("span", { class: "tools" }, createTools?.(shown, matches)),
   );
   return createElement(
     "div",

@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 from collections.abc import Mapping, Sequence
-from weakref import WeakKeyDictionary
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -33,7 +32,6 @@ from refbank.server.quality.version_scorer import VersionScorer, check_patches
 from refbank.server.scoring.service import ScoringService
 from refbank.vectors import Vectors, compute_vectors_digest
 
-_CACHED_VERSION_COUNT = 4
 _LOAD_TIMEOUT_SECONDS = 600.0  # for an old version, whose index a node builds first
 
 
@@ -79,12 +77,11 @@ def _check_limits(archive: Archive, parts: Sequence[StoredPart]) -> bool:
 class EvaluationSets:
     def __init__(self, records: PartTypeRecords, scoring: ScoringService) -> None:
         self._records, self._scoring = records, scoring
-        # By version digest and blob, so that a repeated or retried evaluation continues.
-        self._scores = WeakKeyDictionary[Archive, dict[str, dict[str, float]]]()
 
     async def add_part(
         self, archive: Archive, query: EvaluationPartQuery, patches: Vectors, author: str
     ) -> EvaluationPart:
+        """Another `defect_class` replaces the stored one, and the protection continues."""
         part = StoredPart(
             part_id=query.part_id,
             label=query.label,
@@ -97,13 +94,23 @@ class EvaluationSets:
         def decide(latest: dict[str, LedgerRecord]) -> Update | None:
             if (stored := latest[key].value if key in latest else None) == part:
                 return None
-            if stored is not None:
+            is_near = False
+            if not isinstance(stored, StoredPart):
+                is_near = _check_limits(archive, [part, *(p for p, _ in select_parts(latest))])
+            elif replace(stored, defect_class=part.defect_class) != part:
                 raise ConflictError(
                     f"the evaluation set of part_type={archive.name!r} has "
-                    f"part_id={part.part_id!r} with other patches or another label; remove it first"
+                    f"part_id={part.part_id!r} with other patches or another label; add the new "
+                    "part under another part_id, and then remove this one"
                 )
-            is_near = _check_limits(archive, [part, *(item for item, _ in select_parts(latest))])
-            return Update(replace(create_record(author), value=part), is_near)
+            record = create_record(author)
+            if part.label == "defective":
+                verb = "added" if stored is None else f"set defect_class={part.defect_class} of"
+                description = f"{verb} the defective evaluation part_id={part.part_id}"
+                record = create_audit_record(
+                    "configuration", author=author, reason=None, description=description
+                )
+            return Update(replace(record, value=part), is_near)
 
         record = await self._records.update_value(
             archive, key, decide, "add an evaluation part", patches, request_id=query.request_id
@@ -149,18 +156,11 @@ class EvaluationSets:
             raise NotFoundError(
                 f"version={manifest.version} of part_type={archive.name!r} is an empty bank"
             )
-        cache = self._scores.setdefault(archive, {})
-        scores = cache[manifest.digest] = cache.pop(manifest.digest, {})
-        if len(cache) > _CACHED_VERSION_COUNT:
-            del cache[next(iter(cache))]
         await check_patches(archive, {b: f"part_id={part.part_id!r}" for part, b in parts})
         scorer = VersionScorer(
             self._scoring, archive, manifest, retry_seconds=_LOAD_TIMEOUT_SECONDS
         )
-        await scorer.score_parts(
-            list({blob for _, blob in parts} - scores.keys()),
-            lambda blob, result: scores.setdefault(blob, result.score),
-        )
+        scores = await scorer.score_parts([blob for _, blob in parts])
         return create_report(
             manifest, [part for part, _ in parts], [scores[blob] for _, blob in parts], query
         )

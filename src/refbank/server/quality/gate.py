@@ -1,16 +1,16 @@
-"""The promotion gate: no registered defect that fails on `stable` may pass on a candidate.
+"""The promotion gate: no protected defect may pass on a version that becomes `stable`.
 
-A patch's distance to the candidate is taken as the smaller of those to `stable`, without its
-removed rows, and to the rows that the candidate adds. Ignoring the rows that it has evicted only
-makes a defect pass sooner. See journal/promotion-gate.md.
+protections.py says which defects are protected. Each is scored on the candidate itself, so evicted
+and removed rows count as they do on a line. See journal/stored-protections.md.
 """
 
 from __future__ import annotations
 
+import asyncio
 import math
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -19,49 +19,48 @@ from refbank.errors import UnavailableError
 from refbank.protocol.channels import BlockingDefect
 from refbank.protocol.evaluation import DEFAULT_FALSE_REJECT_RATE, RegisteredDefect
 from refbank.protocol.manifests import Manifest
-from refbank.protocol.records import LedgerRecord, StoredPart, has_defects
+from refbank.protocol.records import LedgerRecord, StoredPart, create_record, has_defects
 from refbank.server.archive.archive import Archive
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.quality.added_rows import read_added_ids, search_rows
+from refbank.server.quality.block_tracing import MAX_COVER_RATIO, Block, trace_blocks
 from refbank.server.quality.evaluation_set import select_parts
-from refbank.server.quality.metrics import compute_threshold, compute_threshold_rank
+from refbank.server.quality.metrics import compute_threshold
+from refbank.server.quality.protections import Protections, is_adding_good_parts
 from refbank.server.quality.registrations import Registrations, format_defect_key
-from refbank.server.quality.version_scorer import (
-    PartScore,
-    VersionScorer,
-    check_patches,
-    read_patches,
-)
+from refbank.server.quality.version_scorer import VersionScorer, check_patches, read_patches
 from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.scoring.service import ScoringService
-from refbank.vectors import Distances, VectorIds, Vectors
+from refbank.vectors import VectorIds, Vectors
 
 _RETRY_SECONDS = 30.0
 _BATCH_PART_COUNT = 32  # whose patches are in memory at once
 _BATCH_DEFECT_COUNT = 512
-_TRACED_DEFECT_COUNT = 32
-_MAX_TRACE_ROUND_COUNT = 8
-# To a patch's distance on `stable`. Normal rows come a little nearer as the bank grows.
-_MAX_COVER_RATIO = 0.9
+_MAX_TRACED_DEFECT_COUNT = 2048
 
 
-class _Distances(NamedTuple):
-    """Of one part's patches."""
+@dataclass(frozen=True)
+class StableReview:
+    """What `stable` does with the defects that are not protected yet."""
 
-    patches: Vectors
-    stable: Distances
-    stable_ids: VectorIds
-    candidate: Distances
+    record: LedgerRecord | None = None  # that protects those which fail
+    unprotected_ids: tuple[str, ...] = ()  # of evaluation parts that nobody has overridden
+    has_threshold: bool = True  # False if the evaluation set has defects, but no good part
 
 
-class _Block(NamedTuple):
-    """A defect, with the patches that make it fail on `stable`, the farthest first."""
+@dataclass(frozen=True)
+class _Inputs:
+    """The records that the gate reads. Each defect comes with the blob of its patches."""
 
-    defect_id: str
-    station_id: str | None
-    threshold: float
-    patches: Vectors
-    stable: Distances
+    registered: list[tuple[RegisteredDefect, str]]
+    defective: list[tuple[StoredPart, str]]
+    good: list[tuple[StoredPart, str]]
+    protections: Protections
+
+    @property
+    def good_blobs(self) -> list[str]:
+        return [blob for _, blob in self.good]
 
 
 @dataclass
@@ -69,53 +68,35 @@ class _FirstPatches:
     """While a defect's first patch stays beyond the cap, nothing else of it needs a search."""
 
     patches: dict[str, Vectors] = field(default_factory=dict)  # by blob
-    # Lower bounds on their distances, by version digest and blob. Removals only raise distances.
+    # Lower bounds on their distances, by version digest and blob. Only added rows lower them.
     bounds: dict[str, dict[str, float]] = field(default_factory=dict)
 
 
-def _has_both_labels(latest: Mapping[str, LedgerRecord]) -> bool:
-    """Without a good part, the evaluation set has no threshold."""
-    return len({r.value.label for r in latest.values() if isinstance(r.value, StoredPart)}) == 2
+def _can_store_protections(archive: Archive) -> bool:
+    """Until then, a defect is protected only while it fails on `stable`, as in release 0.6.0."""
+    return archive.coordinator.catalog.feature_level >= FEATURE_LEVEL_0_7
 
 
-def _create_block(
-    defect_id: str, station_id: str | None, threshold: float, distances: _Distances
-) -> _Block:
-    indices = np.argsort(-distances.stable)[: np.count_nonzero(distances.stable > threshold)]
-    patches, stable = distances.patches[indices], distances.stable[indices]
-    return _Block(defect_id, station_id, threshold, patches, stable)
+class _Version:
+    """Scores stored patches on one version."""
 
-
-class _Comparison:
-    """One candidate against `stable`."""
-
-    def __init__(
-        self, archive: Archive, scoring: ScoringService, stable: Manifest, added_ids: VectorIds
-    ) -> None:
-        self._archive, self._stable_version, self._added_ids = archive, stable.version, added_ids
-        self._published_scorer = VersionScorer(
-            scoring, archive, stable, retry_seconds=_RETRY_SECONDS
-        )
-        self._scorer = VersionScorer(
-            scoring, archive, stable, retry_seconds=_RETRY_SECONDS, without_removed_rows=True
+    def __init__(self, archive: Archive, scoring: ScoringService, manifest: Manifest) -> None:
+        self._archive, self.manifest = archive, manifest
+        self.scorer = VersionScorer(scoring, archive, manifest, retry_seconds=_RETRY_SECONDS)
+        self.guarded_scorer = VersionScorer(
+            scoring, archive, manifest, retry_seconds=_RETRY_SECONDS, without_removed_rows=True
         )
 
-    async def _search_added(self, patches: Sequence[Vectors], bounds: list[float]) -> Distances:
-        """Return the distances of single patches to the candidate, given those to `stable`."""
-        rows = np.concatenate(patches)
-        return (await search_rows(self._archive, self._added_ids, rows, np.array(bounds)))[0]
+    async def compute_threshold(self, good_blobs: Sequence[str]) -> float:
+        """As `evaluate_version` does. An empty bank passes nothing."""
+        if self.manifest.row_count == 0:
+            return -math.inf
+        scores = await self.scorer.score_parts(good_blobs)
+        return compute_threshold([scores[blob] for blob in good_blobs], DEFAULT_FALSE_REJECT_RATE)
 
-    async def _compute_distances(self, blobs: Sequence[str]) -> list[_Distances]:
-        parts = await read_patches(self._archive, blobs)
-        patches, starts = np.concatenate(parts), np.cumsum([len(part) for part in parts])[:-1]
-        stable, stable_ids = await self._scorer.compute_distances(patches)
-        candidate, _ = await search_rows(self._archive, self._added_ids, patches, stable)
-        columns = (np.split(column, starts) for column in (stable, stable_ids, candidate))
-        return [_Distances(*values) for values in zip(parts, *columns, strict=True)]
-
-    async def _check_not_removed(self, nearest_ids: Sequence[VectorIds]) -> None:
+    async def _check_not_removed(self, nearest_ids: VectorIds) -> None:
         """Raise if the scoring node has not yet learned of the removal of a nearest row."""
-        ids = np.unique(np.concatenate(nearest_ids))
+        ids = np.unique(nearest_ids)
         ids, tail = ids[ids >= 0], await read_tail(self._archive)
         live_ids = await self._archive.fetcher.read_locally(
             lambda: LedgerView(self._archive, tail).select_live_ids(ids)
@@ -125,18 +106,50 @@ class _Comparison:
                 f"a replica of part_type={self._archive.name!r} lacks the newest removals"
             )
 
-    # Stations' defects
+    async def score_without_removed_rows(self, blobs: Collection[str]) -> dict[str, float]:
+        """After a removal, only the nearest rows of all patches show that the scorer knows it."""
+        if not blobs:
+            return {}
+        tail, history = await read_tail(self._archive), self._archive.store.history
+        if not tail.list_removals() and history.retracted_version <= self.manifest.version:
+            return await self.scorer.score_parts(blobs)
+        scores, nearest_ids, unique = dict[str, float](), list[VectorIds](), list(set(blobs))
+        for start in range(0, len(unique), _BATCH_PART_COUNT):
+            parts = await read_patches(self._archive, batch := unique[start:][:_BATCH_PART_COUNT])
+            distances, ids = await self.guarded_scorer.compute_distances(np.concatenate(parts))
+            starts = np.cumsum([0, *map(len, parts[:-1])])
+            scores |= zip(batch, np.maximum.reduceat(distances, starts).tolist(), strict=True)
+            nearest_ids.append(np.unique(ids))
+        await self._check_not_removed(np.concatenate(nearest_ids))
+        return scores
 
-    async def _select_suspects(
-        self,
-        caps: dict[str, float],
-        known: _FirstPatches,
-        stable_digest: str,
-        candidate_digest: str,
-    ) -> set[str]:
+    async def select_failing_parts(
+        self, parts: Sequence[tuple[StoredPart, str]], good_blobs: Sequence[str]
+    ) -> list[tuple[StoredPart, str]]:
+        """The threshold counts removed rows, since only the next version repairs their loss."""
+        if not parts or not good_blobs:
+            return []
+        threshold = await self.compute_threshold(good_blobs)
+        scores = await self.score_without_removed_rows([blob for _, blob in parts])
+        return [(part, blob) for part, blob in parts if scores[blob] > threshold]
+
+
+class _Comparison:
+    """One candidate against `stable`."""
+
+    def __init__(
+        self, archive: Archive, inputs: _Inputs, stable: _Version, candidate: _Version
+    ) -> None:
+        self._archive, self._inputs = archive, inputs
+        self._stable, self._candidate = stable, candidate
+
+    async def _select_suspects(self, known: _FirstPatches, added_ids: VectorIds) -> set[str]:
         """Return the blobs whose first patch may come within its cap, and update `known`."""
+        caps: dict[str, float] = {}
+        for defect, blob in self._inputs.registered:  # Stations can share a defect's patches.
+            caps[blob] = max(defect.threshold_cap, caps.get(blob, 0.0))
         patches = {blob: known.patches[blob] for blob in caps.keys() & known.patches.keys()}
-        unread = list(caps.keys() - patches.keys())
+        unread, stable_digest = list(caps.keys() - patches.keys()), self._stable.manifest.digest
         for start in range(0, len(unread), _BATCH_DEFECT_COUNT):
             blobs = unread[start : start + _BATCH_DEFECT_COUNT]
             rows = await read_patches(self._archive, blobs)
@@ -144,233 +157,183 @@ class _Comparison:
         bounds = {b: v for b, v in known.bounds.get(stable_digest, {}).items() if b in caps}
         if unknown := [blob for blob, cap in caps.items() if bounds.get(blob, 0.0) <= cap]:
             first_patches = np.concatenate([patches[blob] for blob in unknown])
-            distances, _ = await self._scorer.compute_distances(first_patches)
+            distances, _ = await self._stable.scorer.compute_distances(first_patches)
             bounds |= zip(unknown, distances.tolist(), strict=True)
-        distances = await self._search_added([patches[b] for b in bounds], list(bounds.values()))
+        first_patches = np.concatenate([patches[blob] for blob in bounds])
+        upper_bounds = np.array(list(bounds.values()))
+        distances, _ = await search_rows(self._archive, added_ids, first_patches, upper_bounds)
         lowered = dict(zip(bounds, distances.tolist(), strict=True))
-        known.patches, known.bounds = patches, {stable_digest: bounds, candidate_digest: lowered}
+        known.patches = patches
+        known.bounds = {stable_digest: bounds, self._candidate.manifest.digest: lowered}
         return {blob for blob, cap in caps.items() if lowered[blob] <= cap}
 
-    async def check_defects(
-        self,
-        defects: Sequence[tuple[RegisteredDefect, str]],
-        known: _FirstPatches,
-        stable_digest: str,
-        candidate_digest: str,
-    ) -> list[_Block]:
-        caps: dict[str, float] = {}
-        for defect, blob in defects:  # Stations can share a defect's patches.
-            caps[blob] = max(defect.threshold_cap, caps.get(blob, 0.0))
-        suspect_blobs = await self._select_suspects(caps, known, stable_digest, candidate_digest)
-        suspects, blocks = [pair for pair in defects if pair[1] in suspect_blobs], []
-        for start in range(0, len(suspects), _BATCH_DEFECT_COUNT):
-            batch = suspects[start : start + _BATCH_DEFECT_COUNT]
-            parts = await self._compute_distances([blob for _, blob in batch])
-            await self._check_not_removed([part.stable_ids for part in parts])
-            for (defect, _), part in zip(batch, parts, strict=True):
-                # The cap cannot protect a defect that is already within it.
-                score, cap = part.stable.max(), defect.threshold_cap
-                threshold = cap if score > cap else defect.threshold
-                if score > threshold >= part.candidate.max():
-                    blocks.append(
-                        _create_block(defect.defect_id, defect.station_id, threshold, part)
-                    )
+    async def check_registered(self, known: _FirstPatches, added_ids: VectorIds) -> list[Block]:
+        if not self._inputs.registered:
+            return []
+        scores = await self._candidate.scorer.score_parts(
+            await self._select_suspects(known, added_ids)
+        )
+        suspects = [
+            (defect, blob)
+            for defect, blob in self._inputs.registered
+            if scores.get(blob, math.inf) <= defect.threshold_cap
+        ]
+        stable_scores = await self._stable.score_without_removed_rows([b for _, b in suspects])
+        # A smaller bank raises the good parts' scores, and so the station's threshold.
+        is_smaller = self._candidate.manifest.capacity < self._stable.manifest.capacity
+        is_stored, blocks = _can_store_protections(self._archive), list[Block]()
+        for defect, blob in suspects:
+            # The cap would block every version for a defect that is already within it.
+            uses_cap = is_smaller or stable_scores[blob] > defect.threshold_cap
+            threshold = defect.threshold_cap if uses_cap else defect.threshold
+            is_protected = is_stored and self._inputs.protections.is_protected(defect)
+            if (is_protected or stable_scores[blob] > defect.threshold) and (
+                scores[blob] <= threshold
+            ):
+                blocks.append(Block(defect.defect_id, defect.station_id, blob, threshold))
         return blocks
 
-    # The evaluation set
-
-    async def _score_parts(
-        self, blobs: Sequence[str], *, with_removed_rows: bool = False
-    ) -> dict[str, PartScore]:
-        scores: dict[str, PartScore] = {}
-        scorer = self._published_scorer if with_removed_rows else self._scorer
-        await scorer.score_parts(list(set(blobs)), scores.__setitem__)
-        return scores
-
-    async def _score_defective_parts(self, blobs: Sequence[str]) -> dict[str, PartScore]:
-        """After a removal, only the nearest rows of all patches show that the scorer knows it."""
-        tail, history = await read_tail(self._archive), self._archive.store.history
-        if not tail.list_removals() and history.retracted_version <= self._stable_version:
-            return await self._score_parts(blobs)
-        scores, nearest_ids = dict[str, PartScore](), list[VectorIds]()
-        for blob in dict.fromkeys(blobs):
-            (patches,) = await read_patches(self._archive, [blob])
-            distances, ids = await self._scorer.compute_distances(patches)
-            scores[blob] = PartScore(float(distances.max()), patches[[distances.argmax()]])
-            nearest_ids.append(ids)
-        await self._check_not_removed(nearest_ids)
-        return scores
-
-    async def _select_thresholds(
-        self, defect_scores: Mapping[str, float], good: Sequence[tuple[float, str]]
-    ) -> dict[str, float]:
-        """Return each defect's threshold on `stable`, given the scores without removed rows.
-
-        A removal near a good part raises that part's score, since `stable` lacks the merge's
-        repair. A defect within the raised threshold keeps that of `stable` as it was published.
-        """
-        raised = published = compute_threshold([s for s, _ in good], DEFAULT_FALSE_REJECT_RATE)
-        if min(defect_scores.values()) <= raised:
-            scores = await self._score_parts([blob for _, blob in good], with_removed_rows=True)
-            good_scores = [scores[blob].score for _, blob in good]
-            published = compute_threshold(good_scores, DEFAULT_FALSE_REJECT_RATE)
-        return {b: raised if score > raised else published for b, score in defect_scores.items()}
-
-    async def _compute_candidate_threshold(
-        self, good: Sequence[tuple[float, str]], sufficient: float
-    ) -> float:
-        """Return the candidate's threshold, or a lower bound on it of at least `sufficient`.
-
-        `good` has the good parts' scores on `stable`, which bound those on the candidate.
-        """
-        rank, scores = compute_threshold_rank(len(good), DEFAULT_FALSE_REJECT_RATE), list[float]()
-        remaining, threshold = sorted(good, reverse=True), -math.inf
-        while remaining and threshold < min(remaining[0][0], sufficient):
-            batch, remaining = remaining[:_BATCH_PART_COUNT], remaining[_BATCH_PART_COUNT:]
-            parts = await self._compute_distances([blob for _, blob in batch])
-            scores += (part.candidate.max() for part in parts)
-            threshold = sorted(scores)[-rank] if len(scores) >= rank else threshold
-        return threshold
-
-    async def check_evaluation_set(self, parts: Sequence[tuple[StoredPart, str]]) -> list[_Block]:
-        """Each version has its own threshold, from the good parts, as in `evaluate_version`."""
-        defective = [(part, blob) for part, blob in parts if part.label == "defective"]
-        scores = await self._score_defective_parts([blob for _, blob in defective])
-        distances = await self._search_added(
-            [item.farthest_patch for item in scores.values()],
-            [item.score for item in scores.values()],
-        )
-        lowered = dict(zip(scores, distances.tolist(), strict=True))
-        if not (affected := {b: s.score for b, s in scores.items() if lowered[b] < s.score}):
-            return []
-        good_blobs = [blob for part, blob in parts if part.label == "good"]
-        good_scores = await self._score_parts(good_blobs)
-        good = [(good_scores[blob].score, blob) for blob in good_blobs]
-        if math.isinf(good[0][0]):  # `stable` is empty, so it passes no defect.
-            threshold = await self._compute_candidate_threshold(good, math.inf)
-            thresholds = dict.fromkeys(affected, threshold)
-        else:
-            thresholds = await self._select_thresholds(affected, good)
-        suspects = [
-            (part, blob)
-            for part, blob in defective
-            if blob in affected and affected[blob] > thresholds[blob] >= lowered[blob]
+    async def _check_without_threshold(
+        self, protected: Sequence[tuple[StoredPart, str]], others: Sequence[tuple[StoredPart, str]]
+    ) -> list[Block]:
+        """Nothing shows that a protected part fails. Any other blocks if added rows cover it."""
+        blocks = [Block(part.part_id, None, blob, math.inf) for part, blob in protected]
+        stable_scores = await self._stable.score_without_removed_rows([b for _, b in others])
+        scores = await self._candidate.scorer.score_parts(stable_scores)
+        return blocks + [
+            Block(part.part_id, None, blob, threshold)
+            for part, blob in others
+            if scores[blob] < (threshold := MAX_COVER_RATIO * stable_scores[blob])
         ]
-        blocks: list[tuple[float, _Block]] = []
-        for start in range(0, len(suspects), _BATCH_PART_COUNT):
-            batch = suspects[start : start + _BATCH_PART_COUNT]
-            results = await self._compute_distances([blob for _, blob in batch])
-            await self._check_not_removed([result.stable_ids for result in results])
-            blocks += (
-                (score, _create_block(part.part_id, None, thresholds[blob], result))
-                for (part, blob), result in zip(batch, results, strict=True)
-                if (score := result.candidate.max()) <= thresholds[blob]
-            )
-        if not blocks:
+
+    async def check_evaluation_set(self) -> list[Block]:
+        inputs, is_protected = self._inputs, self._inputs.protections.is_protected
+        protected = [(part, blob) for part, blob in inputs.defective if is_protected(part)]
+        others = [(part, blob) for part, blob in inputs.defective if not is_protected(part)]
+        if not inputs.good:
+            return await self._check_without_threshold(protected, others)
+        protected += await self._stable.select_failing_parts(others, inputs.good_blobs)
+        if not protected:
             return []
-        threshold = await self._compute_candidate_threshold(good, max(s for s, _ in blocks))
-        return [block for score, block in blocks if score <= threshold]
-
-    # The contributions to name
-
-    def _trace_rows(self, vector_ids: VectorIds) -> dict[range, tuple[str, str]]:
-        """Return the ID and station of the rows' contributions, by their vector IDs."""
-        owners: dict[range, tuple[str, str]] = {}
-        for vector_id in vector_ids.tolist():
-            if not any(vector_id in ids for ids in owners):
-                record = self._archive.store.history.trace_vector(vector_id)
-                assert record is not None and record.first_vector_id is not None
-                receipt, start = record.receipt, record.first_vector_id
-                ids = range(start, start + receipt.row_count)
-                owners[ids] = receipt.contribution_id, receipt.station_id
-        return owners
-
-    async def trace_blocks(self, blocks: Sequence[_Block]) -> list[BlockingDefect]:
-        """Name each defect's contributions, until it would fail without all the named ones."""
-        owners, row_ids = [dict[range, tuple[str, str]]() for _ in blocks], self._added_ids
-        indices = list(range(min(len(blocks), _TRACED_DEFECT_COUNT)))
-        for _ in range(_MAX_TRACE_ROUND_COUNT):
-            if not indices:
-                break
-            patches = np.concatenate([blocks[index].patches for index in indices])
-            stable = np.concatenate([blocks[index].stable for index in indices])
-            starts = np.cumsum([len(blocks[index].patches) for index in indices])[:-1]
-            results = await search_rows(self._archive, row_ids, patches, stable)
-            columns, passing_indices = (np.split(column, starts) for column in results), []
-            for index, distances, ids in zip(indices, *columns, strict=True):
-                if distances.max() <= blocks[index].threshold:
-                    is_cover = distances <= _MAX_COVER_RATIO * blocks[index].stable
-                    is_cover[0] = True
-                    read_locally = self._archive.fetcher.read_locally
-                    owners[index] |= await read_locally(self._trace_rows, ids[is_cover])
-                    passing_indices.append(index)
-            indices = passing_indices
-            for ids_range in {key for index in indices for key in owners[index]}:
-                row_ids = row_ids[(row_ids < ids_range.start) | (row_ids >= ids_range.stop)]
+        threshold = await self._candidate.compute_threshold(inputs.good_blobs)
+        scores = await self._candidate.scorer.score_parts([blob for _, blob in protected])
         return [
-            BlockingDefect(
-                defect_id=block.defect_id,
-                station_id=block.station_id,
-                contribution_ids=tuple(key for key, _ in named.values()),
-                contributing_station_ids=tuple(dict.fromkeys(key for _, key in named.values())),
-            )
-            for block, named in zip(blocks, owners, strict=True)
+            Block(part.part_id, None, blob, threshold)
+            for part, blob in sorted(protected, key=lambda pair: pair[0].part_id)
+            if scores[blob] <= threshold
         ]
 
 
 class PromotionGate:
-    """Both methods read the registrations from a quorum."""
+    """Each method reads the records from a quorum."""
 
     def __init__(self, registrations: Registrations, scoring: ScoringService) -> None:
         self._registrations, self._scoring = registrations, scoring
         self._first_patches = WeakKeyDictionary[Archive, _FirstPatches]()
 
-    async def _read_registered(
-        self, archive: Archive
-    ) -> tuple[list[tuple[RegisteredDefect, str]], list[tuple[StoredPart, str]]]:
-        """Return the defects and the evaluation parts that the gate uses, with their blobs."""
+    async def _read_inputs(self, archive: Archive) -> _Inputs:
         latest = await RecordSet(archive).read_latest()
-        defects = [
+        registered = [
             (item, str(latest[format_defect_key(item.station_id, item.defect_id)].blob))
             for item in await self._registrations.list_defects(latest)
             if item.is_active
         ]
-        if not defects:
+        if not registered:
             self._first_patches.pop(archive, None)
-        return defects, select_parts(latest) if _has_both_labels(latest) else []
+        parts = select_parts(latest)
+        defective = [(part, blob) for part, blob in parts if part.label == "defective"]
+        good = [(part, blob) for part, blob in parts if part.label == "good" and defective]
+        return _Inputs(registered, defective, good, await asyncio.to_thread(Protections, latest))
 
     async def has_registrations(self, archive: Archive) -> bool:
-        latest = await RecordSet(archive).read_latest()
-        return has_defects(latest.values())
+        return has_defects((await RecordSet(archive).read_latest()).values())
+
+    async def is_adding_good_parts(self, archive: Archive) -> bool:
+        return is_adding_good_parts(await RecordSet(archive).read_latest(), time.time())
+
+    async def review_stable(
+        self, archive: Archive, manifest: Manifest, first_version: int
+    ) -> StableReview:
+        """Skip a part whose patches are lost, since its repair or removal must stay possible."""
+        inputs, stable = (
+            await self._read_inputs(archive),
+            _Version(archive, self._scoring, manifest),
+        )
+        protections = inputs.protections
+        parts = [pair for pair in inputs.defective if not protections.is_protected(pair[0])]
+        overridden = [pair for pair in inputs.registered if protections.is_overridden(pair[0])]
+        blobs = [blob for _, blob in (*parts, *overridden, *(inputs.good if parts else ()))]
+        lost = set(await archive.fetch_record_blobs(blobs))
+        failing_parts = await stable.select_failing_parts(
+            [pair for pair in parts if pair[1] not in lost],
+            [blob for blob in inputs.good_blobs if blob not in lost],
+        )
+        scores = await stable.score_without_removed_rows({b for _, b in overridden} - lost)
+        failing: list[StoredPart | RegisteredDefect] = [part for part, _ in failing_parts]
+        failing += (item for item, blob in overridden if scores.get(blob, 0.0) > item.threshold)
+        record, failing_blobs = None, {blob for _, blob in failing_parts}
+        if failing and manifest.row_count > 0 and _can_store_protections(archive):
+            record = protections.extend_record(
+                create_record("gate"), failing, first_version, is_overridden=False
+            )
+        has_threshold = bool(inputs.good) or not inputs.defective
+        unprotected_ids = tuple(
+            part.part_id
+            for part, blob in (parts if has_threshold else inputs.defective)
+            if blob not in failing_blobs and not protections.is_overridden(part)
+        )
+        return StableReview(record, unprotected_ids, has_threshold)
+
+    async def add_override(
+        self,
+        archive: Archive,
+        record: LedgerRecord,
+        defects: Sequence[BlockingDefect],
+        first_version: int,
+    ) -> LedgerRecord:
+        """Return the `record` of a promotion, so that it also suspends the defects' protection."""
+        if not defects or not _can_store_protections(archive):
+            return record
+        inputs = await self._read_inputs(archive)
+        names = {(defect.station_id, defect.defect_id) for defect in defects}
+        accepted: list[StoredPart | RegisteredDefect] = [
+            part for part, _ in inputs.defective if (None, part.part_id) in names
+        ]
+        accepted += (d for d, _ in inputs.registered if (d.station_id, d.defect_id) in names)
+        return inputs.protections.extend_record(record, accepted, first_version, is_overridden=True)
 
     async def find_blocking_defects(
-        self, archive: Archive, stable: Manifest, candidate: Manifest
+        self,
+        archive: Archive,
+        stable: Manifest,
+        candidate: Manifest,
+        traced_count: int = _MAX_TRACED_DEFECT_COUNT,
     ) -> list[BlockingDefect]:
-        """Return the defects that fail on `stable` and would pass on the later `candidate`.
+        """Return the protected defects that would pass on `candidate`, which is after `stable`.
 
-        Only the first ones name their contributions. Raises UnavailableError if it cannot judge.
+        The first `traced_count` name their contributions. Raises UnavailableError if it cannot
+        judge. A candidate with the rows of `stable` changes no verdict, so it always passes.
         """
-        defects, parts = await self._read_registered(archive)
-        if not defects and not parts:
+        if candidate.row_count == 0 or candidate.rows_digest == stable.rows_digest:
             return []
-        added_ids = await archive.fetcher.read_locally(
-            read_added_ids, archive.store, stable.version, candidate.version
-        )
-        if len(added_ids) == 0:
+        inputs = await self._read_inputs(archive)
+        if not inputs.registered and not inputs.defective:
             return []
         known = self._first_patches.setdefault(archive, _FirstPatches())
-        names = {blob: f"part_id={part.part_id!r}" for part, blob in parts}
+        names = {b: f"part_id={part.part_id!r}" for part, b in (*inputs.good, *inputs.defective)}
         names |= {
             blob: f"defect_id={item.defect_id!r} of station_id={item.station_id!r}"
-            for item, blob in defects
+            for item, blob in inputs.registered
             if blob not in known.patches
         }
         await check_patches(archive, names)
-        comparison, blocks = _Comparison(archive, self._scoring, stable, added_ids), list[_Block]()
-        if defects:
-            blocks += await comparison.check_defects(
-                defects, known, stable.digest, candidate.digest
-            )
-        if parts:
-            blocks += await comparison.check_evaluation_set(parts)
-        return await comparison.trace_blocks(blocks)
+        added_ids = await archive.fetcher.read_locally(
+            read_added_ids, archive.store, stable.version, candidate.version
+        )
+        current = _Version(archive, self._scoring, stable)
+        comparison = _Comparison(
+            archive, inputs, current, _Version(archive, self._scoring, candidate)
+        )
+        blocks = await comparison.check_registered(known, added_ids)
+        blocks += await comparison.check_evaluation_set()
+        return await trace_blocks(archive, current.guarded_scorer, added_ids, blocks, traced_count)

@@ -19,19 +19,15 @@ from refbank.protocol.evaluation import (
     PartResult,
 )
 from refbank.protocol.manifests import Manifest
+from refbank.protocol.outlier_rule import find_high_scores
 from refbank.protocol.records import StoredPart
 
 
-def compute_threshold_rank(good_count: int, false_reject_rate: float) -> int:
-    """Return k such that the threshold is the k-th largest score of the good parts.
-
-    This is the rule of a station's calibration, except that too few parts give their maximum.
-    """
-    return max(1, math.floor(Fraction(str(false_reject_rate)) * (good_count + 1)))
-
-
 def compute_threshold(good_scores: Sequence[float], false_reject_rate: float) -> float:
-    return sorted(good_scores)[-compute_threshold_rank(len(good_scores), false_reject_rate)]
+    """Apply the rule of a station's calibration, except that too few parts give their maximum."""
+    scores = np.array(good_scores)
+    scores = np.sort(scores[~find_high_scores(scores)])
+    return float(scores[-max(1, math.floor(Fraction(str(false_reject_rate)) * (len(scores) + 1)))])
 
 
 def compute_auroc(good_scores: Sequence[float], defective_scores: Sequence[float]) -> float:
@@ -81,6 +77,11 @@ def _list_notes(good_scores: Sequence[float], target_rate: float | None) -> list
                 f"false_reject_rate={target_rate} needs {required_count} good parts, but the set "
                 f"has {len(good_scores)}; the threshold is their highest score, which about "
                 f"{1 / (len(good_scores) + 1):.1%} of new good parts exceed"
+            )
+        if outlier_count := int(find_high_scores(np.array(good_scores)).sum()):
+            notes.append(
+                f"{outlier_count} good parts score far above the others, so the threshold sets "
+                "them aside, as a station does; check the labels of the false rejects"
             )
     if zero_count := good_scores.count(0.0):
         notes.append(

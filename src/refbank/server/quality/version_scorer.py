@@ -2,8 +2,8 @@
 
 from __future__ import annotations
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
@@ -24,11 +24,10 @@ _OPTIONS = CallOptions(
 )
 _REQUEST_PATCH_COUNT = 4096
 _CONCURRENT_REQUEST_COUNT = 4
-
-
-class PartScore(NamedTuple):
-    score: float
-    farthest_patch: Vectors  # one row
+_CACHED_VERSION_COUNT = 6
+# By version digest and blob. An interrupted call continues, and a candidate's scores are there
+# once it has become `stable`.
+_PART_SCORES = WeakKeyDictionary[Archive, dict[str, dict[str, float]]]()
 
 
 async def check_patches(archive: Archive, names: Mapping[str, str]) -> None:
@@ -98,18 +97,22 @@ class VersionScorer:
         await _run_concurrently(score_range, -(-len(patches) // _REQUEST_PATCH_COUNT))
         return distances, vector_ids
 
-    async def score_parts(
-        self, blobs: Sequence[str], store_score: Callable[[str, PartScore], object]
-    ) -> None:
-        """Call `store_score` for each blob, which holds the patches of one part."""
+    async def score_parts(self, blobs: Collection[str]) -> dict[str, float]:
+        """Return the score of each blob, which holds the patches of one part."""
+        assert not self._without_removed_rows  # Those scores change with each removal.
+        cache, digest = _PART_SCORES.setdefault(self._archive, {}), self._manifest.digest
+        scores = cache[digest] = cache.pop(digest, {})
+        if len(cache) > _CACHED_VERSION_COUNT:
+            del cache[next(iter(cache))]
+        missing = list(set(blobs) - scores.keys())
 
         async def score_part(index: int) -> None:
-            (patches,) = await read_patches(self._archive, [blobs[index]])
-            distances = (await self._score_patches(patches, 1)).distances
-            farthest = int(np.nanargmax(distances))
-            store_score(blobs[index], PartScore(float(distances[farthest]), patches[[farthest]]))
+            if (blob := missing[index]) not in scores:  # A concurrent call may have scored it.
+                (patches,) = await read_patches(self._archive, [blob])
+                scores[blob] = float(np.nanmax((await self._score_patches(patches, 1)).distances))
 
-        await _run_concurrently(score_part, len(blobs))
+        await _run_concurrently(score_part, len(missing))
+        return {blob: scores[blob] for blob in blobs}
 
 
 async def _run_concurrently(function: Callable[[int], Awaitable[None]], count: int) -> None:

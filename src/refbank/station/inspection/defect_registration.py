@@ -5,9 +5,17 @@ from __future__ import annotations
 import contextlib
 import logging
 import math
+import threading
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from refbank.errors import ConflictError, InvalidInputError, NotFoundError
+from refbank.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.evaluation import MAX_DISTANCE, RegisteredDefect
 from refbank.station.audit.decision_outbox import DecisionOutbox
 from refbank.station.calibration.calibrator import Calibrator
@@ -24,7 +32,7 @@ logger = logging.getLogger(__name__)
 
 
 class DefectRegistrar:
-    """Syncs must not overlap. A station without defects and decisions sends no request.
+    """Thread-safe. A station without defects and decisions sends no request.
 
     It ends only the registrations that this state directory has known. So a replacement PC or an
     old disk leaves the others in force.
@@ -38,6 +46,8 @@ class DefectRegistrar:
         self.decisions = DecisionOutbox(directory)
         self.refusal: InvalidInputError | None = None  # of a registration in the last sync
         self._digests: dict[tuple[str, bytes], str] = {}  # of the patches to register
+        self._lock = threading.Lock()
+        self._sent_defects: dict[str, str] = {}  # their digests by ID, as of the last attempt
         self._owned_ids: set[str] = set()
         with contextlib.suppress(OSError):
             self._owned_ids = read_state_file(self._path, set[str]) or set()
@@ -72,59 +82,121 @@ class DefectRegistrar:
                 timeout_seconds=bank.timeout_seconds,
             )
 
-    def _register_defect(
-        self, bank: PartTypeClient, defect_id: str, defect: KnownDefect, known_digest: str | None
-    ) -> None:
-        key = defect.digest, defect.sample_data
-        if known_digest is not None and self._digests.get(key) == known_digest:
-            return
-        if (patches := self._defects.read_registered_patches(defect_id)) is None:
-            return
-        self._digests[key] = compute_vectors_digest(patches)
-        if self._digests[key] != known_digest:
-            bank.client.register_defect(
-                bank.part_type,
-                self._station_id,
-                defect_id,
-                patches,
-                extractor_id=bank.get_extractor_id(),
-                part_type_id=bank.part_type_id,
-                timeout_seconds=bank.timeout_seconds,
-            )
+    def _compute_digest(self, defect_id: str, defect: KnownDefect) -> str | None:
+        """Return that of the patches to register; None if the defect's file is lost."""
+        if (key := (defect.digest, defect.sample_data)) not in self._digests:
+            if (patches := self._defects.read_registered_patches(defect_id)) is None:
+                return None
+            self._digests[key] = compute_vectors_digest(patches)
+        return self._digests[key]
 
-    def _update_registrations(self, bank: PartTypeClient) -> None:
-        defects, station_id = self._defects.get_defects(), self._station_id
-        if not defects and not self._owned_ids:
-            return
-        self._store_owned_ids(self._owned_ids | defects.keys())
-        listed = bank.client.list_registered_defects(
-            bank.part_type, station_id=station_id, timeout_seconds=bank.timeout_seconds
+    def _select_protected(self) -> dict[str, KnownDefect]:
+        defects = self._defects.get_defects().items()
+        return {key: item for key, item in defects if item is not None and not item.is_overridden}
+
+    def _register_defects(
+        self, bank: PartTypeClient, listed: list[RegisteredDefect]
+    ) -> dict[str, str]:
+        """Return the digests of the defects that remain unregistered, by ID."""
+        digests, defects = (
+            {item.defect_id: item.digest for item in listed},
+            self._select_protected(),
         )
-        digests = {item.defect_id: item.digest for item in listed}
-        # A corrupt defect keeps its registration.
-        kept = {key: item for key, item in defects.items() if not (item and item.is_overridden)}
-        for defect_id in sorted(self._owned_ids.intersection(digests) - kept.keys()):
-            bank.client.unregister_defect(
-                bank.part_type, station_id, defect_id, timeout_seconds=bank.timeout_seconds
-            )
-        self._store_owned_ids(set(defects))
-        if not kept or (threshold := self._calibrator.threshold) is None:
-            return
+        self._store_owned_ids(self._owned_ids | defects.keys())
+        missing = {
+            defect_id: digest
+            for defect_id, defect in defects.items()
+            if (digest := self._compute_digest(defect_id, defect)) is not None
+            and digest != digests.get(defect_id)
+        }
+        self.refusal = None
+        if not defects or (threshold := self._calibrator.threshold) is None:
+            return missing
         value = threshold.calibration.threshold
         self._renew_threshold(bank, next(iter(listed), None), value, threshold.max_value)
-        for defect_id, defect in kept.items():
+        for defect_id in list(missing):
+            if (patches := self._defects.read_registered_patches(defect_id)) is None:
+                continue
             try:
-                if defect is not None:
-                    self._register_defect(bank, defect_id, defect, digests.get(defect_id))
+                bank.client.register_defect(
+                    bank.part_type,
+                    self._station_id,
+                    defect_id,
+                    patches,
+                    extractor_id=bank.get_extractor_id(),
+                    part_type_id=bank.part_type_id,
+                    timeout_seconds=bank.timeout_seconds,
+                )
+                del missing[defect_id]
             except InvalidInputError as error:  # A limit must not stop the contributions.
                 logger.error("%s", error)
                 self.refusal = error
+        return missing
+
+    def _list_registered(self, bank: PartTypeClient) -> list[RegisteredDefect]:
+        return bank.client.list_registered_defects(
+            bank.part_type, station_id=self._station_id, timeout_seconds=bank.timeout_seconds
+        )
+
+    def _update_registrations(self, bank: PartTypeClient) -> None:
+        """Register first, so that a defect stays protected while it changes its ID."""
+        if not (defects := self._defects.get_defects()) and not self._owned_ids:
+            return
+        self._store_owned_ids(self._owned_ids | defects.keys())
+        missing = self._register_defects(bank, listed := self._list_registered(bank))
+        defects = self._defects.get_defects()
+        # A corrupt defect keeps its registration.
+        kept_ids = {key for key, item in defects.items() if not (item and item.is_overridden)}
+        obsolete = [item for item in listed if item.defect_id in self._owned_ids - kept_ids]
+        ended = [item for item in obsolete if item.digest not in missing.values()]
+        for item in ended:
+            bank.client.unregister_defect(
+                bank.part_type,
+                self._station_id,
+                item.defect_id,
+                timeout_seconds=bank.timeout_seconds,
+            )
+            self._sent_defects.pop(item.defect_id, None)
+        self._store_owned_ids({*defects, *(i.defect_id for i in obsolete if i not in ended)})
+        if ended and missing:  # The limit may admit them now.
+            self._register_defects(bank, self._list_registered(bank))
+
+    @contextlib.contextmanager
+    def _acquire_lock(self, bank: PartTypeClient) -> Iterator[None]:
+        if not self._lock.acquire(timeout=bank.timeout_seconds):
+            raise UnavailableError("an earlier registration of the known defects has not ended")
+        try:
+            yield
+        finally:
+            self._lock.release()
+
+    def register_new_defects(
+        self, bank: PartTypeClient, check_cluster: Callable[[], object]
+    ) -> None:
+        """Register what has changed since the last call. After an outage, the next one does it.
+
+        It raises no error of the cluster, which the next sync reports.
+        """
+        digests = {key: defect.digest for key, defect in self._select_protected().items()}
+        if digests.items() <= self._sent_defects.items() or self._calibrator.threshold is None:
+            return
+        try:
+            with self._acquire_lock(bank):
+                check_cluster()
+                self._register_defects(bank, self._list_registered(bank))
+                self._sent_defects = digests
+        except UnavailableError as error:
+            logger.warning("known defects protect only this station until it connects: %s", error)
+        except RefbankError as error:
+            logger.error("known defects protect only this station: %s", error)
+            self._sent_defects = digests
 
     def sync_defects(self, bank: PartTypeClient) -> None:
         """Register the defects, and send the decisions. Raises UnavailableError in an outage."""
         self.refusal = None
         try:
             self.decisions.send_entries(bank, self._station_id)
-            self._update_registrations(bank)
+            with self._acquire_lock(bank):
+                self._update_registrations(bank)
         except (ConflictError, NotFoundError) as error:
             logger.warning("known defects protect only this station until an upgrade: %s", error)

@@ -129,10 +129,11 @@ class KnownDefects:
             self._defects = self._defects | {defect_id: defect}
 
     def add_defect(self, defect_id: str, patches: Vectors, verdict: Verdict) -> None:
-        """`verdict` is that of `patches`, with all distances."""
+        """`verdict` is that of `patches`, with all distances. An earlier override ends."""
         digest, distances = compute_vectors_digest(patches), verdict.distances
         with self._write_lock:
-            if (registered := self._find_registered(defect_id, digest)) is not None:
+            registered = self._find_registered(defect_id, digest)
+            if registered is not None and not registered.is_overridden:
                 self._files.write_defect(defect_id, registered, patches)  # Its file may be lost.
                 return
             if verdict.threshold is None or verdict.score is None or distances is None:

@@ -125,7 +125,6 @@ def test_faulty_frames_set_no_limit(line, station, fault, faulty_count):
     assert find_unlike_minority([*map(summarize_part, parts)]).sum() == faulty_count
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like a good part with a slightly smaller mask")
 def test_a_slightly_truncated_frame_sets_no_limit(line, station):
     station.calibrate_threshold([line.sample_patches(330), *sample_parts(line, 98)])
     assert station.inspect_part(sample_bank_rows(line, 330)).outcome == "not_inspected"

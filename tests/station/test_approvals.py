@@ -106,6 +106,7 @@ def test_format_4_opens_with_undecodable_values_and_lists_its_quarantined_copies
         UPDATE properties SET encoded = json_set(
             json_remove(CAST(encoded AS TEXT), '$.has_listed_incomplete_batches'),
             '$.extractor_id', 50, '$.spent_at', NULL);
+        DROP TABLE segment_digests; DROP TABLE unchecked_batches;
         PRAGMA user_version = 4;
         """,
     )
@@ -149,8 +150,38 @@ def test_an_approval_after_an_administrators_withdrawal_is_a_new_batch(line):
             [batch_id + 1],
         )
         assert station.add_approved_patches(part, deduplicate=True) == batch_id + 2
+        station.confirm_batch(batch_id + 2)
         line.sync_station(station)
     assert line.compute_distances(part).max() == 0
+
+
+@pytest.mark.parametrize("deduplicate", [False, True])
+@pytest.mark.parametrize("state", ["stored", "evicted", "migrated"])
+def test_a_repeated_approval_does_not_undo_a_withdrawal(line, state, deduplicate):
+    defect = line.sample_patches(20, offset=5)
+    line.publish_vectors(line.sample_patches(20))
+    with line.open_station() as station:
+        batch_id = station.add_approved_patches(defect, part_id="A-7", deduplicate=deduplicate)
+        line.sync_station(station)
+        (contribution_id,) = station.withdraw_batch(batch_id)
+        line.client.wait_until_retracted(line.part_type, contribution_id, 300)
+        line.sync_station(station)
+        if state == "evicted":
+            station._components.reference_set.evict_segments(2**60)
+            assert station.get_state().patch_count == 0
+        if state == "migrated":
+            for table in ("segment_digests", "unchecked_batches"):
+                station._components.database.run_query(f"DROP TABLE {table}")
+            station._components.database.run_query("PRAGMA user_version = 6")
+    with line.open_station() as station:
+        repeated_ids = [
+            station.add_approved_patches(patches, part_id=part_id, deduplicate=deduplicate)
+            for patches, part_id in ((defect, "A-7"), (defect.astype(np.float64), None))
+        ]
+        assert line.sync_station(station) == []
+        reason = f"it repeats batch_id={batch_id}, which was withdrawn"
+        assert station.get_state().unconfirmed_reasons == dict.fromkeys(repeated_ids, reason)
+    assert line.compute_distances(defect).min() > 1
 
 
 def test_a_batch_that_becomes_unconfirmed_during_a_summary_is_not_sent(line, monkeypatch):

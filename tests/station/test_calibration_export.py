@@ -1,10 +1,12 @@
 import zipfile
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from refbank import errors
 from refbank.protocol.limits import MAX_SHARED_CALIBRATION_COUNT
+from refbank.station.calibration import version_history
 from refbank.station.inspection import calibration_export
 from refbank.testing import LocalCluster
 
@@ -82,6 +84,52 @@ def test_import_finds_the_cap_before_the_first_part_of_a_split_retraction(
             calibration = station.import_calibration(path)
     assert calibration.threshold == pytest.approx(1.05 * threshold)
     assert calibration.needs_recalibration
+
+
+@pytest.mark.parametrize("page_size", [2, 100])
+def test_import_finds_the_cap_while_stable_is_behind(line, export_path, monkeypatch, page_size):
+    monkeypatch.setattr(version_history, "PAGE_SIZE", page_size)
+    line.publish_vectors(line.sample_patches(600))
+    with line.open_station() as station:
+        lowest_threshold = station.import_calibration(export_path).threshold
+    line.client.resize_part_type(line.part_type, capacity=100)
+    line.wait_until(lambda: line.get_head().row_count == 100)
+    line.client.set_promotion_policy(line.part_type, "manual")
+    for _ in range(4):
+        line.publish_vectors(line.sample_patches(5))
+    with line.open_station(directory_name="replacement") as station:
+        calibration = station.import_calibration(export_path)
+    assert calibration.threshold == pytest.approx(1.05 * lowest_threshold)
+
+
+def test_displacements_in_small_steps_add_up():
+    radii = [1.0, 1.0, 0.9, 0.9, 0.904, 0.908, 0.912, 0.912]
+    manifests = [SimpleNamespace(version=v, coverage_radius=r) for v, r in enumerate(radii)]
+    assert version_history._find_displaced_versions(manifests) == {3, 5}
+
+
+@pytest.mark.parametrize("is_unreadable", [False, True])
+def test_a_copy_replaces_no_own_calibration(line, export_path, monkeypatch, is_unreadable):
+    download_calibration, path = line.client.download_calibration, line.directory / "s2/calibration"
+    stored = []
+
+    def calibrate_then_download(*arguments, **options):
+        station.calibrate_threshold(line.sample_parts(39), 0.05)
+        stored.append(path.read_bytes())
+        download_calibration(*arguments, **options)
+
+    with line.open_station() as source:
+        source.share_calibration()
+    if is_unreadable:
+        line.open_station("s2").close()
+        path.write_bytes(b"corrupt")
+        stored.append(b"corrupt")
+    else:
+        monkeypatch.setattr(line.client, "download_calibration", calibrate_then_download)
+    with line.open_station("s2") as station:
+        with pytest.raises(errors.ConflictError, match="already has a calibration"):
+            station.copy_calibration("s1")
+        assert [path.read_bytes()] == stored
 
 
 def test_known_defect_that_passes_by_now_still_stops_passes(line, export_path):

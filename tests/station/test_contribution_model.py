@@ -185,6 +185,8 @@ class Model:
         part_id, disk = f"part-{len(self.approvals)}", self.disk
         with contextlib.suppress(errors.OverloadedError):
             batch_id = self.station.add_approved_patches(patches, part_id=part_id)
+            if "was withdrawn" in self.station.get_state().unconfirmed_reasons.get(batch_id, ""):
+                self.station.confirm_batch(batch_id)  # These repetitions are intended.
             rows, time = [row.tobytes() for row in patches], next(self.times)
             self.approvals[part_id] = Approval(
                 part_id, batch_id, rows, time, disk.recorded_removals, disk.seen_removals

@@ -93,6 +93,8 @@ def test_part_that_is_approved_again_after_its_removal_is_sent(line, removal, pa
     with line.open_station() as station:
         for index in range(3):
             batch_id = station.add_approved_patches(part, part_id=f"A-{index}")
+            if removal == "withdrawal" and index > 0:
+                station.confirm_batch(batch_id)
             (receipt,) = line.sync_station(station)
             assert count_bank_rows(line, part) == [patch_count]
             record = line.client.trace_vector(line.part_type, find_vector_id(line, part[0]))
@@ -381,7 +383,8 @@ def approve_in_format_3(line, part):
         station.add_approved_patches(part)
     with contextlib.closing(sqlite3.connect(line.directory / "s1/station.sqlite")) as database:
         tables = "approvals withdrawals upload_rows incomplete_batches row_withdrawals"
-        for table in (*tables.split(), "batch_digests", "untimed_batches"):
+        tables += " batch_digests untimed_batches segment_digests unchecked_batches"
+        for table in tables.split():
             database.execute(f"DROP TABLE IF EXISTS {table}")
         database.execute("PRAGMA user_version = 3")
 
@@ -426,7 +429,7 @@ def test_later_approval_is_not_evicted_while_a_copy_covers_it_in_an_outage(line)
     with line.open_station(disk_budget_bytes=SMALL_BUDGET_BYTES) as station:
         batch_id, copy_id = map(station.add_approved_patches, (part, part))
         station.withdraw_batch(batch_id, timeout_seconds=0)
-        station.add_approved_patches(part)
+        station.confirm_batch(station.add_approved_patches(part))
         station.sync_contributions(timeout_seconds=0)
         fill_disk(station)
         line.settle_stations(station)
@@ -631,7 +634,7 @@ def test_a_replicas_withdrawn_rows_cover_no_later_approval_in_an_outage(line, mo
             patch.setattr(line.client, "list_station_changes", refuse_call)
             with pytest.raises(errors.UnavailableError):
                 station.withdraw_batch(batch_id)
-            station.add_approved_patches(part)
+            station.confirm_batch(station.add_approved_patches(part))
             assert station.sync_contributions() == []
             fill_disk(station)
         line.client.resize_part_type(line.part_type, 10_000)

@@ -8,15 +8,21 @@ from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
-from PIL import Image, ImageOps, UnidentifiedImageError
+from PIL import Image, ImageFile, ImageOps, UnidentifiedImageError
 
 from refbank.errors import InvalidInputError
+from refbank.images.encodings import (
+    EXPECTED_FORMAT,
+    FORMATS,
+    check_alpha,
+    check_encoding,
+    get_bit_depth,
+)
 
 MAX_IMAGE_BYTES = 256 * 2**20
-MAX_PIXEL_COUNT = 2**26
+MIN_SIDE_PIXEL_COUNT, MAX_PIXEL_COUNT = 8, 2**26
 IMAGE_SIGNATURES = (b"\xff\xd8\xff", b"\x89PNG", b"II*\0", b"MM\0*", b"II+\0", b"MM\0+", b"BM")
-_FORMATS = ("JPEG", "PNG", "TIFF", "BMP")
-_EXPECTED = "expected a JPEG, PNG, TIFF or BMP image"
+BIT_DEPTH_KEY = "refbank.bit_depth"
 
 ImageSource = str | os.PathLike[str] | bytes | Image.Image  # a path, a file's content, or pixels
 
@@ -36,26 +42,21 @@ def is_image_source(value: object) -> bool:
     return isinstance(value, str | os.PathLike | bytes | Image.Image)
 
 
-def _check_image(image: Image.Image, name: str) -> None:
-    if not 0 < image.width * image.height <= MAX_PIXEL_COUNT:
+def _check_header(image: Image.Image, name: str, *, may_seek: bool) -> None:
+    if min(image.size) < MIN_SIDE_PIXEL_COUNT or image.width * image.height > MAX_PIXEL_COUNT:
         raise InvalidInputError(
-            f"{name} has {image.width} x {image.height} pixels; expected 1 to {MAX_PIXEL_COUNT}"
+            f"{name} has {image.width} x {image.height} pixels; expected at least "
+            f"{MIN_SIDE_PIXEL_COUNT} on each side, and at most {MAX_PIXEL_COUNT} in all"
         )
-    if image.mode in ("I", "F"):
-        raise InvalidInputError(
-            f"{name} has mode={image.mode!r}, whose brightest value is undefined; expected 8 or 16 "
-            "unsigned bits for each channel"
-        )
-    if image.format != "MPO" and getattr(image, "is_animated", False):  # MPO: a JPEG's previews
-        raise InvalidInputError(f"{name} has several pages or frames; expected one image")
+    check_encoding(image, name, may_seek=may_seek)
 
 
 def _decode_file(content: bytes, name: str) -> Image.Image:
     if len(content) > MAX_IMAGE_BYTES:
         raise InvalidInputError(f"{name} exceeds the limit of {MAX_IMAGE_BYTES} bytes")
-    _check_image(image := Image.open(io.BytesIO(content), formats=_FORMATS), name)
+    _check_header(image := Image.open(io.BytesIO(content), formats=FORMATS), name, may_seek=True)
     image.verify()  # Decoding ignores a PNG's checksums.
-    image = Image.open(file := _TrackedFile(content), formats=_FORMATS)
+    image = Image.open(file := _TrackedFile(content), formats=FORMATS)
     file.is_exhausted = False
     image.load()
     if file.is_exhausted:
@@ -63,27 +64,48 @@ def _decode_file(content: bytes, name: str) -> Image.Image:
     return image
 
 
+def _read_content(source: ImageSource) -> bytes | None:
+    """Return the file, also that of an image which Pillow has only opened. None for pixels."""
+    if isinstance(source, bytes):
+        return source
+    if not isinstance(source, Image.Image):
+        with Path(source).open("rb") as file:
+            return file.read(MAX_IMAGE_BYTES + 1)
+    if not isinstance(source, ImageFile.ImageFile) or source.format not in ("MPO", *FORMATS):
+        return None
+    if not source.tile or source.fp is None or source.decoderconfig or source.tell():
+        return None  # The caller has loaded it, or has selected a scale or a frame.
+    source.fp.seek(0)
+    return source.fp.read(MAX_IMAGE_BYTES + 1)
+
+
 def read_image(source: ImageSource) -> Image.Image:
-    """Return the upright image in the mode "L", "RGB", or for 16-bit gray "F" from 0 to 255."""
+    """Return the upright image in the mode "L", "RGB", or for 16-bit gray "F" from 0 to 255.
+
+    Its `info[BIT_DEPTH_KEY]` has the source's bits for each channel.
+    """
     is_path = isinstance(source, str | os.PathLike)
     name = f"the image {os.fspath(source)!r:.200}" if is_path else "the image"  # type: ignore[arg-type]
     try:
-        if isinstance(source, Image.Image):
-            _check_image(image := source, name)
-        elif isinstance(source, bytes):
-            image = _decode_file(source, name)
+        if (content := _read_content(source)) is not None:
+            image = _decode_file(content, name)
         else:
-            with Path(source).open("rb") as file:
-                image = _decode_file(file.read(MAX_IMAGE_BYTES + 1), name)
+            assert isinstance(source, Image.Image)
+            _check_header(image := source, name, may_seek=False)
+        check_alpha(image, name)
+        bit_depth = get_bit_depth(image, content)
         image = ImageOps.exif_transpose(image)
         if image.mode.startswith("I;16"):
-            return Image.fromarray(np.asarray(image, np.float32) / np.float32(257))
-        return image if image.mode in ("L", "RGB") else image.convert("RGB")
+            image = Image.fromarray(np.asarray(image, np.float32) / np.float32(257))
+        elif image.mode not in ("L", "RGB"):
+            image = image.convert("RGB")
+        image.info[BIT_DEPTH_KEY] = bit_depth
+        return image
     except InvalidInputError:
         raise
     except UnidentifiedImageError as error:
         raise InvalidInputError(
-            f"{name} has another format or a bad header; {_EXPECTED}"
+            f"{name} has another format or a bad header; {EXPECTED_FORMAT}"
         ) from error
     except Exception as error:  # Pillow's decoders raise many types.
         raise InvalidInputError(f"cannot read {name}: {error}") from error

@@ -12,7 +12,11 @@ from PIL import Image
 
 from refbank.errors import InvalidInputError
 from refbank.images.decoding import ImageSource, read_image, resize_pixels
+from refbank.images.measures import ImageMeasures, measure_image
 from refbank.protocol.extractors import compute_extractor_id, read_model_file
+from refbank.protocol.onnx_models import check_model
+
+_MAX_RUN_DIFFERENCE = 1e-4  # of the largest feature; parallel sums may round differently
 
 
 def _create_session(model: bytes, thread_count: int) -> Any:
@@ -54,17 +58,24 @@ class Extractor:
 
     def __init__(self, model: bytes, thread_count: int = 2) -> None:
         self.extractor_id = compute_extractor_id(model)
+        check_model(model)
         self._session = _create_session(model, thread_count)
         self._sizes = {item.name: _get_input_size(item) for item in self._session.get_inputs()}
         # This run also allocates what the first part would wait for.
-        outputs = self._run_model(
-            {name: np.zeros((1, 3, *size), np.float32) for name, size in self._sizes.items()}
-        )
+        rng = np.random.default_rng(0)
+        inputs = {name: rng.random((1, 3, *size), np.float32) for name, size in self._sizes.items()}
+        outputs = self._run_model(inputs)
         shapes = [np.shape(output) for output in outputs]
         if not self._sizes or len(shapes) != 1 or len(shapes[0]) != 4 or shapes[0][0] != 1:
             raise InvalidInputError(
                 f"the extractor has {len(self._sizes)} inputs, and outputs of the shapes {shapes}; "
                 "expected an image, and one output of shape (1, dimension, height, width)"
+            )
+        first, second = np.array([outputs[0], self._run_model(inputs)[0]], np.float64)
+        if (difference := np.abs(first - second).max()) > _MAX_RUN_DIFFERENCE * np.abs(first).max():
+            raise InvalidInputError(
+                f"the extractor is not deterministic: its features of one image differ by up to "
+                f"{difference:.3g}; export it without dropout, after model.eval()"
             )
         self.dimension, self.grid_shape = shapes[0][1], shapes[0][2:]
 
@@ -80,9 +91,10 @@ class Extractor:
 
     def extract_patches(self, image: ImageSource) -> NDArray[np.float32]:
         """Return the patches in the shape (grid height, grid width, dimension)."""
-        return self.extract_from_decoded(read_image(image))
+        return self.extract_from_decoded(read_image(image))[0]
 
-    def extract_from_decoded(self, image: Image.Image) -> NDArray[np.float32]:
+    def extract_from_decoded(self, image: Image.Image) -> tuple[NDArray[np.float32], ImageMeasures]:
         """`image` is a result of `read_image`."""
         inputs = {name: resize_pixels(image, *size) for name, size in self._sizes.items()}
-        return np.ascontiguousarray(self._run_model(inputs)[0][0].transpose(1, 2, 0), np.float32)
+        patches = np.ascontiguousarray(self._run_model(inputs)[0][0].transpose(1, 2, 0), np.float32)
+        return patches, measure_image(image, max(inputs.values(), key=np.size))

@@ -23,7 +23,7 @@ from refbank.station.running_calls import check_not_reentrant
 from refbank.station.sqlite_reads import confirm_corruption, read_database
 from refbank.vectors import Vectors, compute_vectors_digest
 
-STATION_FORMAT_VERSION = 6
+STATION_FORMAT_VERSION = 7
 DATABASE_FILE_NAME = "station.sqlite"
 _BUSY_TIMEOUT_SECONDS = 60.0
 
@@ -111,6 +111,18 @@ ALTER TABLE approvals ADD COLUMN image_url TEXT;
 PRAGMA user_version = 6;
 COMMIT;
 """
+# `segment_digests` outlasts the eviction of a segment. `unchecked_batches` has the summaries of the
+# batches that were approved without a calibration.
+_SEVENTH_SCHEMA = """
+BEGIN;
+CREATE TABLE segment_digests (
+    digest TEXT, batch_id INTEGER, PRIMARY KEY (digest, batch_id)) WITHOUT ROWID;
+INSERT OR IGNORE INTO segment_digests
+    SELECT substr(digest, 1, 32), batch_id FROM segments JOIN arrays USING (array_id);
+CREATE TABLE unchecked_batches (batch_id INTEGER PRIMARY KEY, encoded BLOB NOT NULL);
+PRAGMA user_version = 7;
+COMMIT;
+"""
 # By the format version that each starts from.
 _MIGRATIONS = (
     _FIRST_SCHEMA,
@@ -119,6 +131,7 @@ _MIGRATIONS = (
     _FOURTH_SCHEMA,
     _FIFTH_SCHEMA,
     _SIXTH_SCHEMA,
+    _SEVENTH_SCHEMA,
 )
 
 T = TypeVar("T")

@@ -5,7 +5,9 @@ from __future__ import annotations
 import asyncio
 import concurrent.futures
 import contextlib
+import ctypes
 import dataclasses
+import statistics
 import threading
 import weakref
 from collections.abc import Iterable, Iterator
@@ -18,9 +20,12 @@ from PIL import Image
 from refbank.client.async_client import AsyncClient
 from refbank.client.heat_maps import render_overlay
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.forks import reset_after_forks
 from refbank.images.decoding import is_image_source, read_image
 from refbank.images.extractor import Extractor
+from refbank.images.measures import ImageMeasures
 from refbank.protocol.extractors import compute_extractor_id
+from refbank.station.calibration.parts_file import MeasuredPart
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import PixelBox, Verdict
 from refbank.system.files import read_unless_damaged, write_file_atomically
@@ -28,14 +33,26 @@ from refbank.system.priority import get_gate
 from refbank.vectors import convert_to_array
 
 _MODEL_FILE_NAME = "extractor.onnx"
+_MIN_16_BIT_PEAK = 2**12  # Unscaled values of up to 12 bits are below it.
 
 # By ID and thread count. The part types of one process usually have the same extractor.
 _loaded_extractors = weakref.WeakValueDictionary[tuple[str, int], Extractor]()
 
 
+def _abandon_extractors() -> None:
+    """A forked child lacks the sessions' threads, so running or destroying one can hang."""
+    for extractor in _loaded_extractors.values():
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(extractor))  # It outlasts the interpreter.
+    _loaded_extractors.clear()
+
+
+reset_after_forks(_abandon_extractors)
+
+
 class ImageGrid(NamedTuple):
     image: Image.Image
     shape: tuple[int, ...]  # of its patches: the row count and the column count
+    measures: ImageMeasures
 
 
 class ImageInput:
@@ -60,6 +77,11 @@ class ImageInput:
     def is_expected(self) -> bool:
         """Whether the program relies on the extractor. One that names its ID may run it itself."""
         return self._binding.stored_extractor_id is not None and self._bank.extractor_id is None
+
+    @property
+    def is_used(self) -> bool:
+        """Whether the station takes images: it expects them, or has been given one."""
+        return self._loading is not None
 
     def _read_model(self, extractor_id: str) -> bytes | None:
         with contextlib.suppress(FileNotFoundError):
@@ -113,10 +135,10 @@ class ImageInput:
         if is_image_source(part) and not (is_array and self._bank.part_type_id):
             extractor = self.wait_for_extractor(timeout_seconds)
             with get_gate().enter_live() if is_live else contextlib.nullcontext():
-                patches = extractor.extract_from_decoded(image := read_image(part))
+                patches, measures = extractor.extract_from_decoded(image := read_image(part))
             # A grid whose height equals its dimension would be refused as ambiguous.
             rows = patches.reshape(-1, extractor.dimension)
-            return rows, ImageGrid(image, extractor.grid_shape)
+            return rows, ImageGrid(image, extractor.grid_shape, measures)
         if self._binding.decline_extractor() is not None and self._bank.extractor_id is None:
             convert_to_array(part, "the part")  # A body of an unknown format has its own error.
             raise InvalidInputError(
@@ -126,17 +148,33 @@ class ImageInput:
             )
         return part, None
 
-    def convert_parts(self, parts: Iterable[Any], timeout_seconds: float) -> Iterator[Any]:
+    def convert_parts(self, parts: Iterable[Any], timeout_seconds: float) -> Iterator[MeasuredPart]:
+        """Convert calibration parts. The iterator raises at its end if the images are unusable."""
         if is_image_source(parts):
             raise InvalidInputError("normal_parts is one image or path; expected a list of them")
-        return (self.convert_part(part, timeout_seconds)[0] for part in parts)
+        return _check_value_range(self.convert_part(part, timeout_seconds) for part in parts)
+
+
+def _check_value_range(parts: Iterable[tuple[Any, ImageGrid | None]]) -> Iterator[MeasuredPart]:
+    peaks = []  # of the 16-bit images
+    for patches, grid in parts:
+        if grid is not None and grid.measures.bit_depth == 16:
+            peaks.append(round(257 * float(np.asarray(grid.image).max())))
+        yield patches, grid and grid.measures
+    if peaks and (peak := statistics.median_low(peaks)) < _MIN_16_BIT_PEAK:
+        raise InvalidInputError(
+            f"the 16-bit images of normal_parts reach only about {peak} of 65535, so the extractor "
+            "sees them as nearly black, and defects would pass. Scale the camera's values to the "
+            "full range at every station, such as 12-bit values by 16 and 10-bit values by 64. "
+            "Then approve and calibrate again"
+        )
 
 
 def locate_defect(verdict: Verdict, image_grid: ImageGrid, include_heat_map: bool) -> Verdict:
     """Add the worst patch of a failed part in pixels, and the heat map."""
     if verdict.distances is None:
         return verdict
-    image, grid_shape = image_grid
+    image, grid_shape, _ = image_grid
     grid = verdict.distances.reshape(grid_shape)
     if verdict.outcome == "fail":
         row, column = map(int, np.unravel_index(np.nanargmax(grid), grid_shape))

@@ -10,7 +10,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, nullcontext, suppress
 from pathlib import Path
 from typing import IO, Concatenate, ParamSpec, Self, TypeVar
 
@@ -20,7 +20,6 @@ from refbank.client.async_client import AsyncClient
 from refbank.client.calls.base import create_message
 from refbank.client.sync_client import Client
 from refbank.errors import (
-    ConflictError,
     InvalidInputError,
     OverloadedError,
     RefbankError,
@@ -262,9 +261,10 @@ class Station:
     ) -> int:
         """Store one approval batch durably, and return its batch ID. Needs no cluster.
 
-        A batch with a part that is unlike the calibration parts, or one that is approved during a
-        shift, is listed in `get_state().unconfirmed_batch_ids` and is not shared. Its rows in the
-        bank trace to `part_id`, `operator` and `image_url`, an http or https link to its image.
+        A batch is listed in `get_state().unconfirmed_batch_ids` and is not shared if it has a part
+        that is unlike the calibration parts, is approved during a shift, or repeats the patches of
+        a withdrawn batch. The first calibration also lists the earlier parts that are unlike it.
+        Its rows in the bank trace to `part_id`, `operator` and `image_url`, an http or https link.
         With `deduplicate`, a repeated call returns the first one's batch ID, unless that batch has
         been evicted, withdrawn or quarantined. It is off because callers may expect a new ID; pass
         it if you retry the call (journal/bugs/repeated-approval-stored-twice.md).
@@ -273,12 +273,13 @@ class Station:
         """
         components = self._components
         self._check_writable()
-        patches, _ = components.images.convert_part(patches, DEFAULT_TIMEOUT_SECONDS)
+        patches, image = components.images.convert_part(patches, DEFAULT_TIMEOUT_SECONDS)
         model = parts.model if (parts := components.calibrator.parts) else None
         try:
             batch_id = components.database.run_interruptible(
                 components.approvals.add_batch,
                 patches,
+                image and image.measures,
                 validate_part_id(part_id),
                 model,
                 components.monitor.has_shift,
@@ -351,6 +352,7 @@ class Station:
             self._check_open()
             bank = components.get_sync_bank(validate_timeout(timeout_seconds))
             synchronizer = components.synchronizer
+            self._check_earlier_batches()
             try:
                 receipts = components.database.run_interruptible(
                     synchronizer.sync_contributions,
@@ -429,9 +431,20 @@ class Station:
             decisions = self._components.registrar.decisions
             return decisions.record_decision("calibration", description, attribution)
 
-        return self._components.calibrator.calibrate_threshold(
+        calibration = self._components.calibrator.calibrate_threshold(
             parts, dimension, self._components.options.min_patch_count, options, record_decision
         )
+        self._check_earlier_batches()
+        return calibration
+
+    def _check_earlier_batches(self) -> None:
+        components = self._components
+        if (parts := components.calibrator.parts) is not None:
+            with suppress(RefbankError):  # The next sync repeats it, and reports a disk's error.
+                components.database.check_not_reentrant()
+                components.database.run_interruptible(
+                    components.approvals.check_earlier_batches, parts.model
+                )
 
     def _prepare_calibration(self, timeout_seconds: float) -> int:
         """Return the dimension."""
@@ -464,11 +477,22 @@ class Station:
         It replays each later removal to find the threshold cap, so an old export of a large bank is
         slow.
         """
-        components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
+        timeout_seconds = validate_timeout(timeout_seconds)
         if allow_other_station not in (False, True):  # The text "false" would be true.
             raise InvalidInputError(
                 f"allow_other_station={allow_other_station!r:.80}; expected True or False"
             )
+        return self._import_file(file, allow_other_station, timeout_seconds, may_replace=True)
+
+    def _import_file(
+        self,
+        file: Path | str | IO[bytes],
+        allow_other_station: bool,
+        timeout_seconds: float,
+        *,
+        may_replace: bool,
+    ) -> Calibration:
+        components = self._components
         dimension = self._prepare_calibration(timeout_seconds)
         with calibration_export.open_export(
             Path(file) if isinstance(file, str) else file
@@ -487,9 +511,11 @@ class Station:
                 scorer=components.paths.cluster_scorer,
                 timeout_seconds=timeout_seconds,
             )
-            return components.calibrator.import_calibration(
-                export.read_parts(), dimension, imported, cluster_bank
+            calibration = components.calibrator.import_calibration(
+                export.read_parts(), dimension, imported, cluster_bank, may_replace=may_replace
             )
+        self._check_earlier_batches()
+        return calibration
 
     @_defer_close
     def share_calibration(self, *, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
@@ -518,18 +544,12 @@ class Station:
         """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
         self._check_open()
-        if components.calibrator.threshold is not None:
-            raise ConflictError(
-                f"station_id={self.station_id!r} already has a calibration; replace it with "
-                "calibrate_threshold or import_calibration"
-            )
+        components.calibrator.check_uncalibrated()
         with tempfile.TemporaryFile(dir=components.directory) as file:
             components.bank.client.download_calibration(
                 self.part_type, station_id, file.write, timeout_seconds=timeout_seconds
             )
-            return self.import_calibration(
-                file, allow_other_station=True, timeout_seconds=timeout_seconds
-            )
+            return self._import_file(file, True, timeout_seconds, may_replace=False)
 
     @_track_call
     def inspect_part(
@@ -572,7 +592,7 @@ class Station:
                 verdict = components.inspector.inspect_part(
                     part, mode, validate_timeout(timeout_seconds)
                 )
-            verdict = components.monitor.check_part(part, verdict)
+            verdict = components.monitor.check_part(part, image and image.measures, verdict)
             if image is not None:
                 verdict = locate_defect(verdict, image, include_heat_map)
         except Exception as error:  # The line needs an outcome for every part.

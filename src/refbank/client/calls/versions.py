@@ -37,11 +37,16 @@ class VersionCalls(BaseCalls):
         return decode_manifest(await self._connection.request_bytes("GET", path, timeout_seconds))
 
     async def list_manifests(
-        self, part_type: str, limit: int = 100, *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        limit: int = 100,
+        *,
+        max_version: int | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> list[Manifest]:
-        """Return the newest `limit` manifests, newest first."""
+        """Return the newest `limit` manifests up to `max_version`, newest first."""
         path = format_path(part_type, "versions")
-        query = {"limit": limit}
+        query = {"limit": limit} | ({} if max_version is None else {"max_version": max_version})
         return await self._request("GET", path, list[Manifest], timeout_seconds, query=query)
 
     async def export_vectors(

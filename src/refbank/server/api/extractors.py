@@ -9,6 +9,7 @@ from aiohttp import web
 
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.extractors import MAX_EXTRACTOR_BYTES, compute_extractor_id, get_model_digest
+from refbank.protocol.onnx_models import check_model
 from refbank.protocol.records import StoredExtractor, create_record
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -46,6 +47,7 @@ class ExtractorApi:
                 f"the model has extractor_id={extractor_id!r}, but part_type={archive.name!r} has "
                 f"{archive.part_type.extractor_id!r}; another extractor needs a new part type"
             )
+        await asyncio.to_thread(check_model, model)
         await archive.read_head()
         digest = await asyncio.to_thread(archive.store.blobs.write, [model])
         await archive.collector.protect_blobs([digest], archive.version)

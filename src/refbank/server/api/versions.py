@@ -38,6 +38,7 @@ class VersionPath(msgspec.Struct, frozen=True):
 
 class ListQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE)] = 100
+    max_version: Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)] | None = None
 
 
 class LedgerQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -93,12 +94,15 @@ class VersionApi:
         return parse_parameters(request.match_info, VersionPath).version
 
     async def list_manifests(self, request: web.Request) -> web.Response:
-        limit = parse_parameters(request.query, ListQuery).limit
+        query = parse_parameters(request.query, ListQuery)
         archive = await self._open_archive(request)
         await archive.read_head()
         store = archive.store
         manifests = await archive.fetcher.read_locally(
-            lambda: [store.read_manifest(d) for d in store.history.list_manifest_digests(limit)]
+            lambda: [
+                store.read_manifest(d)
+                for d in store.history.list_manifest_digests(query.limit, query.max_version)
+            ]
         )
         return create_json_response(manifests)
 

@@ -15,14 +15,21 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
-from refbank.errors import InvalidInputError, NotFoundError, RefbankError, UnavailableError
+from refbank.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    RefbankError,
+    UnavailableError,
+)
 from refbank.protocol.call_options import Priority
 from refbank.station.calibration.held_out_parts import HeldOutParts, check_not_stopping
 from refbank.station.calibration.part_model import PartModel
 from refbank.station.calibration.parts_file import (
     CorruptPartsError,
+    MeasuredPart,
     PartsFile,
     delete_unused_parts,
     write_parts,
@@ -184,6 +191,14 @@ class Calibrator:
         """Refuse a calibration that has interrupted another one on the same thread."""
         check_not_reentrant(self._lock)
 
+    def check_uncalibrated(self) -> None:
+        """A stored calibration counts even if it could not be read."""
+        if self.threshold is not None or self._path.exists():
+            raise ConflictError(
+                f"the station already has a calibration, in {self._path}; replace it with "
+                "calibrate_threshold or import_calibration"
+            )
+
     def _delete_unused_files(self) -> None:
         """After an interrupt or a failed sync, the stored calibration is not the one in use."""
         files = [stored[1]] if (stored := read_stored_calibration(self._directory)) else []
@@ -247,14 +262,14 @@ class Calibrator:
     @contextlib.contextmanager
     def _create_parts(
         self,
-        normal_parts: Iterable[ArrayLike],
+        normal_parts: Iterable[MeasuredPart],
         dimension: int,
         min_patch_count: int | None,
         options: CalibrationOptions | Calibration,
     ) -> Iterator[HeldOutParts]:
         """Yield new parts under the lock. Only a stored calibration keeps their file."""
 
-        def iterate_parts() -> Iterator[ArrayLike]:
+        def iterate_parts() -> Iterator[MeasuredPart]:
             for part in normal_parts:
                 check_not_stopping(self._stopping)
                 yield part
@@ -273,7 +288,7 @@ class Calibrator:
 
     def calibrate_threshold(
         self,
-        normal_parts: Iterable[ArrayLike],
+        normal_parts: Iterable[MeasuredPart],
         dimension: int,
         min_patch_count: int | None,
         options: CalibrationOptions,
@@ -303,10 +318,12 @@ class Calibrator:
 
     def import_calibration(
         self,
-        normal_parts: Iterable[ArrayLike],
+        normal_parts: Iterable[MeasuredPart],
         dimension: int,
         imported: Calibration,
         cluster_bank: PartTypeClient,
+        *,
+        may_replace: bool,
     ) -> Calibration:
         """Continue `imported`, with the cap that its PC has reached since the export.
 
@@ -319,6 +336,8 @@ class Calibrator:
         )
         previous = cap_calibration(imported, None, self._max_increase)
         with self._create_parts(normal_parts, dimension, None, imported) as parts:
+            if not may_replace:  # One may have ended during the wait for the lock.
+                self.check_uncalibrated()
             probe = bank.score_background_patches(np.zeros((1, dimension), np.float32))
             for version in list_versions_before_removals(bank, imported.version, probe.version):
                 # An empty bank, or a number that a restore has skipped.

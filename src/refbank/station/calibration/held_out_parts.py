@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import functools
 import logging
 import math
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from refbank.errors import UnavailableError
 from refbank.protocol.outlier_rule import find_high_scores
+from refbank.station.calibration.image_limits import fit_image_limits
 from refbank.station.calibration.part_model import (
     PartModel,
     find_unlike_minority,
@@ -97,14 +99,18 @@ class HeldOutParts:
         self._vector_ids = np.full(row_count, -1, np.int64)
         self._bounds_version: tuple[int, str] | None = None
         self._summaries = [
-            summarize_part(self._reader.read_rows(self._list_row_indices(index)))
+            summarize_part(
+                self._reader.read_rows(self._list_row_indices(index)), file.images.get(index)
+            )
             for index in range(len(self._starts))
         ]
+        self._image_limits = fit_image_limits(list(file.images.values()), exclude_outliers)
         self.model = self._fit_model()
 
     def _fit_model(self) -> PartModel:
         summaries = [self._summaries[index] for index in self._list_included_indices()]
-        return fit_part_model(summaries, self._exclude_outliers)
+        model = fit_part_model(summaries, self._exclude_outliers)
+        return dataclasses.replace(model, image_limits=self._image_limits)
 
     def _set_outliers(self, indices: list[int]) -> None:
         if indices != self._outlier_indices:

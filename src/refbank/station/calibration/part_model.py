@@ -16,7 +16,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from refbank.images.measures import ImageMeasures
 from refbank.protocol.outlier_rule import compute_limit_factor
+from refbank.station.calibration.image_limits import ImageLimits
+from refbank.station.calibration.threshold_rule import MAX_MINORITY_SHARE
 from refbank.vectors import Vectors
 
 MAX_PART_DISTANCE = 2.0  # 1 is the distance of a calibration part at _QUANTILE
@@ -31,7 +34,6 @@ _MAX_PATCH_COUNT_RATIO = 1.5  # to the largest calibration part; two parts in on
 # ratio at _QUANTILE.
 _COUNT_RATIO, _COUNT_RATIO_EXPONENT = 1.3, 3
 _MIN_VARIANT_SHARE = 0.015  # An unusual patch count is a variant's if this share repeats it.
-_MAX_MINORITY_SHARE = 0.099  # 9 of 99 parts, or 1 of 19; more unlike parts are a variant
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class PartSummary:
     mean: NDArray[np.float64]  # of each channel
     spread: float  # the patches' root mean square deviation from `mean`, for each channel
     patch_count: int
+    image: ImageMeasures | None = None  # None for an array of patches
 
 
 def _compute_moments(rows: Vectors) -> tuple[NDArray[np.float64], float, float]:
@@ -48,7 +51,7 @@ def _compute_moments(rows: Vectors) -> tuple[NDArray[np.float64], float, float]:
     return mean, mean_square - float(np.square(mean).mean()), mean_square
 
 
-def summarize_part(patches: NDArray[Any]) -> PartSummary:
+def summarize_part(patches: NDArray[Any], image: ImageMeasures | None = None) -> PartSummary:
     """`patches` has the shape (patch_count, dimension)."""
     rows = np.asarray(patches, np.float32)
     mean, variance, mean_square = _compute_moments(rows)
@@ -56,7 +59,7 @@ def summarize_part(patches: NDArray[Any]) -> PartSummary:
         origin = mean.astype(np.float32)
         offset, variance, _ = _compute_moments(rows - origin)
         mean = origin + offset
-    return PartSummary(mean, math.sqrt(max(variance, 0.0)), len(rows))
+    return PartSummary(mean, math.sqrt(max(variance, 0.0)), len(rows), image)
 
 
 def is_blank(summary: PartSummary, usual_spread: float) -> bool:
@@ -76,6 +79,8 @@ class PartModel:
     min_patch_count: int
     max_patch_count: int
     scaled_patch_count: int  # the smallest usual one, whose noise `scale` includes
+    # None for arrays of patches, and in the calibration of a release before 0.7.0.
+    image_limits: ImageLimits | None = None
 
     @property
     def patch_count_limit(self) -> int:
@@ -89,6 +94,9 @@ class PartModel:
 
     def find_difference(self, summary: PartSummary) -> str | None:
         """Return how the part is unlike the calibration parts, or None if it is like them."""
+        limits, image = self.image_limits, summary.image
+        if limits and image and (difference := limits.find_difference(image)):
+            return difference
         min_spread = _compute_min_spread_ratio(summary.patch_count) * self.smallest_spread
         if summary.spread < min_spread:
             return f"its patches vary by {summary.spread:.3g}; expected at least {min_spread:.3g}"
@@ -177,7 +185,7 @@ def _search_forward(summaries: Sequence[PartSummary], keys: ArrayLike) -> NDArra
 
     The first model omits the parts with the largest `keys`, and each next one adds accepted parts.
     """
-    majority_count = len(summaries) - int(_MAX_MINORITY_SHARE * len(summaries))
+    majority_count = len(summaries) - int(MAX_MINORITY_SHARE * len(summaries))
     is_omitted = np.zeros(len(summaries), np.bool_)
     is_omitted[np.argsort(keys, kind="stable")[majority_count:]] = True
     while True:
@@ -200,15 +208,20 @@ def _find_low_spreads(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
 
 def _find_low_counts(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
     counts = np.array([summary.patch_count for summary in summaries])
-    low, median = np.sort(counts)[int(_MAX_MINORITY_SHARE * len(counts))], np.median(counts)
+    low, median = np.sort(counts)[int(MAX_MINORITY_SHARE * len(counts))], np.median(counts)
     max_ratio = max(_COUNT_RATIO, (median / low) ** _COUNT_RATIO_EXPONENT)
-    return np.asarray(counts < median / max_ratio)
+    is_low = counts < median / max_ratio
+    if np.count_nonzero(counts != median) <= MAX_MINORITY_SHARE * len(counts):
+        # No mask varies the count, so a lower one is a truncated frame's unless it recurs exactly.
+        _, inverse, frequencies = np.unique(counts, return_inverse=True, return_counts=True)
+        is_low |= (counts < median) & (frequencies[inverse] == 1)
+    return np.asarray(is_low)
 
 
 def _find_multiple_counts(summaries: Sequence[PartSummary]) -> NDArray[np.bool_]:
     """Return a mask of the rare, large arrays whose patch count is that of several usual parts."""
     counts = np.array([summary.patch_count for summary in summaries])
-    minority_count, median = int(_MAX_MINORITY_SHARE * len(counts)), np.median(counts)
+    minority_count, median = int(MAX_MINORITY_SHARE * len(counts)), np.median(counts)
     low, high = np.sort(counts)[[minority_count, -1 - minority_count]]
     max_ratio = max(_COUNT_RATIO, (high / median) ** _COUNT_RATIO_EXPONENT)
     return np.asarray((counts > median * max_ratio) & (counts <= counts // low * high))

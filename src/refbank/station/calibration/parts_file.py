@@ -14,12 +14,15 @@ from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import UnavailableError
+from refbank.images.measures import ImageMeasures
 from refbank.station.calibration.part_shapes import check_calibration_shapes, convert_to_part
 from refbank.system.files import AtomicFile, delete_unused_file, is_media_error
 from refbank.vectors import Vectors, convert_to_rows
 
 _SUFFIXES = (".parts", ".calibration-copy")
 _CHUNK_BYTES = 2**20
+
+MeasuredPart = tuple[ArrayLike, ImageMeasures | None]  # its patches, and the measures of its image
 
 logger = logging.getLogger(__name__)
 
@@ -33,17 +36,20 @@ class PartsFile(msgspec.Struct, frozen=True, kw_only=True):
     digest: str
     dimension: int
     patch_counts: list[int]
+    images: dict[int, ImageMeasures] = {}  # by part index; empty before release 0.7.0
 
     def list_paths(self, directory: Path) -> list[Path]:
         return [(directory / self.name).with_suffix(suffix) for suffix in _SUFFIXES]
 
 
 def write_parts(
-    output: AtomicFile, parts: Iterable[ArrayLike], dimension: int, min_patch_count: int | None
+    output: AtomicFile, parts: Iterable[MeasuredPart], dimension: int, min_patch_count: int | None
 ) -> PartsFile:
     """The caller commits `output` under the returned name."""
-    hasher, patch_counts, shapes = blake3(), [], {}
-    for index, value in enumerate(parts):
+    hasher, patch_counts, shapes, images = blake3(), [], {}, {}
+    for index, (value, image) in enumerate(parts):
+        if image is not None:
+            images[index] = image
         name = f"normal_parts[{index}]"
         part = convert_to_part(value, name)
         rows, shapes[name] = convert_to_rows(part, dimension, name=name), part.shape
@@ -56,6 +62,7 @@ def write_parts(
         digest=hasher.hexdigest(),
         dimension=dimension,
         patch_counts=patch_counts,
+        images=images,
     )
 
 

@@ -15,6 +15,7 @@ from refbank.errors import InvalidInputError
 # A recalibration sets aside only scores above this multiple of the upper quartile, since nobody
 # looks at their images, and at most this share of the parts, since more of them are a variant.
 _LATE_OUTLIER_RATIO, _MAX_LATE_OUTLIER_SHARE = 2.0, 0.1
+MAX_MINORITY_SHARE = 0.099  # 9 of 99 parts, or 1 of 19; more unlike parts are a variant
 
 
 class Calibration(msgspec.Struct, frozen=True, kw_only=True):

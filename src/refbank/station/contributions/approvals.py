@@ -6,14 +6,17 @@ import logging
 import math
 import statistics
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
+from refbank.images.measures import ImageMeasures
+from refbank.station.calibration.image_limits import fit_image_limits
 from refbank.station.calibration.part_model import PartModel, PartSummary, is_blank, summarize_part
 from refbank.station.calibration.part_shapes import find_part_patch_count
 from refbank.station.calibration.shift_window import WINDOW_PART_COUNT, ShiftWindow
@@ -21,6 +24,7 @@ from refbank.station.contributions.budgets import MAX_UNCALIBRATED_PATCH_COUNT, 
 from refbank.station.contributions.dimensions import get_confirmed_dimension, infer_dimension
 from refbank.station.contributions.outbox import Outbox
 from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.withdrawals import list_withdrawn_batches
 from refbank.station.database import Database
 from refbank.station.retraction_log import RetractionLog
 from refbank.vectors import convert_to_array, reshape_to_rows
@@ -28,7 +32,13 @@ from refbank.vectors import convert_to_array, reshape_to_rows
 _SHIFT_REASON = "it was approved during a shift of the inspected parts"
 _APPROVAL_SHIFT_REASON = "it is one of a run of approved parts that differ in the same way"
 _BLANK_REASON = "its patches vary far less than those of a normal part, as in a blank frame"
+_EARLIER_BATCH_REASON = (
+    "it was approved before the calibration, so it may be in the bank, and is unlike the "
+    "calibration parts: "
+)
 _MIN_EARLIER_COUNT = 9  # of equal size, from which an uncalibrated station knows the usual spread
+
+_StoredSummary = tuple[bytes, float, int, ImageMeasures | None]  # the fields of a PartSummary
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +70,7 @@ class Approvals:
     def add_batch(
         self,
         patches: ArrayLike,
+        image: ImageMeasures | None,
         part_id: str | None,
         model: PartModel | None,
         has_shift: bool,
@@ -72,7 +83,7 @@ class Approvals:
         digest = _compute_digest(array, part_id) if deduplicate else None
         with self._database.open_transaction():
             batch_id = self._reference_set.find_intact_batch(digest) if digest else None
-            if batch_id and not self._is_withdrawn(batch_id):
+            if batch_id and not self._find_withdrawn_batch([batch_id]):
                 return batch_id
             with self._database.update_properties() as properties:
                 rows = reshape_to_rows(array, get_confirmed_dimension(properties), name="patches")
@@ -85,9 +96,12 @@ class Approvals:
             if digest:
                 self._database.insert_row("batch_digests", batch_id, digest)
             if model is None:
-                reasons = self._compare_with_earlier_batches(batch_id, rows)
+                reasons = self._compare_with_earlier_batches(batch_id, summarize_part(rows, image))
             else:
-                reasons = self._check_parts(batch_id, rows, array.shape, model)
+                reasons = self._check_parts(batch_id, rows, array.shape, image, model)
+            repeated_ids = self._reference_set.list_repeated_batch_ids(batch_id)
+            if withdrawn_id := self._find_withdrawn_batch(repeated_ids):
+                reasons[batch_id] = f"it repeats batch_id={withdrawn_id}, which was withdrawn"
             if has_shift:
                 reasons.setdefault(batch_id, _SHIFT_REASON)
             reasons = {
@@ -95,10 +109,31 @@ class Approvals:
                 for key, reason in reasons.items()
                 if self._reference_set.require_confirmation(key, reason)
             }
-        for key, reason in reasons.items():
-            logger.warning("batch_id=%d stays at the station until confirm_batch: %s", key, reason)
-            self._on_change()
+        self._report_unconfirmed(reasons)
         return batch_id
+
+    def _report_unconfirmed(self, reasons: dict[int, str]) -> None:
+        for batch_id, reason in reasons.items():
+            logger.warning("batch_id=%d waits for confirm_batch: %s", batch_id, reason)
+            self._on_change()
+
+    def check_earlier_batches(self, model: PartModel) -> None:
+        """Check the parts that were approved before the first calibration, sent or not."""
+        reasons = {}
+        with self._database.open_transaction():
+            for batch_id, encoded in self._database.run_query("SELECT * FROM unchecked_batches"):
+                mean, spread, count, image = msgspec.msgpack.decode(encoded, type=_StoredSummary)
+                summary = PartSummary(np.frombuffer(mean, "<f8"), spread, count, image)
+                shape = count, len(summary.mean)
+                is_one_part = shape == (self._find_patch_count(shape, model), len(model.center))
+                if is_one_part and (difference := model.find_difference(summary)):
+                    reason = _EARLIER_BATCH_REASON + difference
+                    if self._reference_set.require_confirmation(batch_id, reason, may_be_sent=True):
+                        reasons[batch_id] = reason
+                self._database.run_query(
+                    "DELETE FROM unchecked_batches WHERE batch_id = ?", batch_id
+                )
+        self._report_unconfirmed(reasons)
 
     def _find_patch_count(self, shape: tuple[int, ...], model: PartModel | None) -> int | None:
         """Return that of each part in an array of `shape`, or None if it is not whole parts."""
@@ -108,27 +143,46 @@ class Approvals:
         min_count = self._min_patch_count or model.min_patch_count
         return find_part_patch_count(shape, min_count, model.max_patch_count)
 
-    def _is_withdrawn(self, batch_id: int) -> bool:
+    def _find_withdrawn_batch(self, batch_ids: Sequence[int]) -> int | None:
         """The log has an administrator's withdrawal before a sync quarantines its batch."""
-        approval, withdrawals = self._reference_set.read_approval(batch_id), self._log.withdrawals
-        return any(
-            item.approval is None or item.approval.matches(approval)
-            for entry in (Outbox(self._database).list_entries() if withdrawals else ())
-            if batch_id in entry.batch_ids
-            for item in withdrawals.get(entry.digest, ())
-        )
+        if not batch_ids:
+            return None
+        if recorded_ids := list_withdrawn_batches(self._database).keys() & batch_ids:
+            return min(recorded_ids)
+        withdrawals, read_approval = self._log.withdrawals, self._reference_set.read_approval
+        for entry in Outbox(self._database).list_entries() if withdrawals else ():
+            for item in withdrawals.get(entry.digest, ()):
+                for batch_id in set(batch_ids).intersection(entry.batch_ids):
+                    if item.approval is None or item.approval.matches(read_approval(batch_id)):
+                        return batch_id
+        return None
 
-    def _compare_with_earlier_batches(self, batch_id: int, rows: NDArray[Any]) -> dict[int, str]:
-        """Without a calibration, a batch may be any variant, so only a blank one waits."""
-        summary = summarize_part(rows)
-        spreads = [item.spread for item in self._earlier_batches if item.patch_count == len(rows)]
+    def _compare_with_earlier_batches(self, batch_id: int, summary: PartSummary) -> dict[int, str]:
+        """Without a calibration, a batch may be any variant, so few faults make it wait.
+
+        Those are a blank frame, and an image of rare exposure or sharpness. Such images stop
+        waiting once they are a tenth of the recent ones.
+        """
+        count = summary.patch_count
+        stored = summary.mean.astype("<f8").tobytes(), summary.spread, count, summary.image
+        self._database.insert_row("unchecked_batches", batch_id, msgspec.msgpack.encode(stored))
+        spreads = [item.spread for item in self._earlier_batches if item.patch_count == count]
         if len(spreads) >= _MIN_EARLIER_COUNT and is_blank(summary, statistics.median(spreads)):
             return {batch_id: _BLANK_REASON}
+        images = [item.image for item in self._earlier_batches if item.image is not None]
         self._earlier_batches.append(summary)
+        limits = fit_image_limits(images, True) if len(images) >= _MIN_EARLIER_COUNT else None
+        if limits and summary.image and (fault := limits.find_appearance_difference(summary.image)):
+            return {batch_id: f"the part is unlike the earlier approved parts: {fault}"}
         return {}
 
     def _check_parts(
-        self, batch_id: int, rows: NDArray[Any], shape: tuple[int, ...], model: PartModel
+        self,
+        batch_id: int,
+        rows: NDArray[Any],
+        shape: tuple[int, ...],
+        image: ImageMeasures | None,
+        model: PartModel,
     ) -> dict[int, str]:
         """Return the reason for each batch that should wait, which may be an earlier one."""
         patch_count = self._find_patch_count(shape, model)
@@ -140,7 +194,7 @@ class Approvals:
             self._window = model, ShiftWindow(rows.shape[1])
         reasons: dict[int, str] = {}
         for index, start in enumerate(range(0, len(rows), patch_count)):
-            summary = summarize_part(rows[start : start + patch_count])
+            summary = summarize_part(rows[start : start + patch_count], image)
             if difference := model.find_difference(summary):
                 subject = "the part" if len(rows) == patch_count else f"part {index}"
                 reason = f"{subject} is unlike the calibration parts: {difference}"

@@ -34,6 +34,10 @@ _COVERAGE_DTYPE = np.dtype(
 _ORIGIN_DTYPE = np.dtype([("batch_id", "<i8"), ("patch_index", "<i8")])
 UNKNOWN_PATCH_INDEX = -1
 UNSCORED_VERSION = 0  # the `scored_version` of a segment that the next sync must score
+_SEGMENT_DIGESTS_QUERY = (
+    "SELECT substr(digest, 1, 32) AS digest, batch_id FROM segments JOIN arrays USING (array_id) "
+    "WHERE batch_id = ?"
+)
 _MAX_BATCH_ID_GAP = 10**9
 _MIN_CLOCK_MILLISECONDS = 1_767_225_600_000  # A clock before 2026 has been reset.
 
@@ -169,7 +173,18 @@ class ReferenceSet:
                     self._database.insert_row(
                         "approvals", batch_id, array_id, time.time(), part_id, operator, image_url
                     )
+            statement = f"INSERT OR IGNORE INTO segment_digests {_SEGMENT_DIGESTS_QUERY}"
+            self._database.run_query(statement, batch_id)
         return batch_id
+
+    def list_repeated_batch_ids(self, batch_id: int) -> list[int]:
+        """Return the earlier batches, evicted or not, that have a segment equal to one of its."""
+        rows = self._database.run_query(
+            f"SELECT DISTINCT earlier.batch_id FROM ({_SEGMENT_DIGESTS_QUERY}) AS own "
+            "JOIN segment_digests AS earlier USING (digest) WHERE earlier.batch_id < own.batch_id",
+            batch_id,
+        )
+        return [earlier_id for (earlier_id,) in rows]
 
     def find_intact_batch(self, digest: bytes) -> int | None:
         """Return the newest stored batch with `digest` that has no quarantined patch."""
@@ -240,9 +255,10 @@ class ReferenceSet:
                 "DELETE FROM batches "
                 "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
             )
-            database.run_query(
-                "DELETE FROM batch_digests WHERE batch_id NOT IN (SELECT batch_id FROM segments)"
-            )
+            for table in ("batch_digests", "unchecked_batches"):
+                database.run_query(
+                    f"DELETE FROM {table} WHERE batch_id NOT IN (SELECT batch_id FROM segments)"
+                )
             return database.count_used_bytes() <= limit_bytes
 
     def _delete_segment(self, array_id: int) -> None:
@@ -400,14 +416,15 @@ class ReferenceSet:
         statement = "SELECT batch_id FROM batches WHERE is_quarantined ORDER BY batch_id"
         return [batch_id for (batch_id,) in self._database.run_query(statement)]
 
-    def require_confirmation(self, batch_id: int, reason: str) -> bool:
-        """Return False if the batch is already summarized, waiting or confirmed."""
+    def require_confirmation(self, batch_id: int, reason: str, may_be_sent: bool = False) -> bool:
+        """Return False if the batch is waiting or confirmed, or summarized unless `may_be_sent`."""
         with self._database.open_transaction():
             self._database.run_query(
                 "INSERT OR IGNORE INTO confirmations SELECT batch_id, ?, FALSE FROM segments "
-                "WHERE batch_id = ? AND residual_radius IS NULL",
+                "WHERE batch_id = ? AND (residual_radius IS NULL OR ?)",
                 reason,
                 batch_id,
+                may_be_sent,
             )
             return bool(self._database.run_query("SELECT changes()")[0][0])
 

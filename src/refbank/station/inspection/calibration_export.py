@@ -20,7 +20,7 @@ from refbank.formats import decode_record
 from refbank.protocol.limits import MAX_SHARED_CALIBRATION_BYTES, validate_name
 from refbank.protocol.part_type_ids import get_part_type_name, parse_generation
 from refbank.station.calibration.calibrator import read_stored_calibration
-from refbank.station.calibration.parts_file import PartsFile, list_intact_paths
+from refbank.station.calibration.parts_file import MeasuredPart, PartsFile, list_intact_paths
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.database import Properties
 from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
@@ -49,12 +49,15 @@ class Export:
     header: ExportHeader
     archive: zipfile.ZipFile
 
-    def read_parts(self) -> Iterator[Vectors]:
-        dimension = self.header.parts.dimension
+    def read_parts(self) -> Iterator[MeasuredPart]:
+        dimension, images = self.header.parts.dimension, self.header.parts.images
         with self.archive.open(_PARTS_NAME) as source:
-            for patch_count in self.header.parts.patch_counts:
+            for index, patch_count in enumerate(self.header.parts.patch_counts):
                 content = source.read(4 * patch_count * dimension)
-                yield np.frombuffer(content, "<f4").reshape(patch_count, dimension)
+                yield (
+                    np.frombuffer(content, "<f4").reshape(patch_count, dimension),
+                    images.get(index),
+                )
 
     def read_defects(self) -> Iterator[tuple[str, KnownDefect, Vectors]]:
         for defect_id, defect in self.header.defects.items():

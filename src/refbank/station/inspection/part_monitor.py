@@ -11,6 +11,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
+from refbank.images.measures import ImageMeasures
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.calibration.held_out_parts import HeldOutParts
 from refbank.station.calibration.part_model import summarize_part
@@ -43,11 +44,29 @@ class PartMonitor:
         parts = self._calibrator.parts
         return parts is not None and parts.file.digest == self._shifted_digest
 
-    def check_part(self, part: NDArray[Any], verdict: Verdict) -> Verdict:
-        """Turn a pass into "not_inspected" if the part is unlike the calibration parts."""
+    @property
+    def lacks_image_limits(self) -> bool:
+        """Whether a calibration exists, but none of its parts came with an image's measures."""
+        parts = self._calibrator.parts
+        return parts is not None and parts.model.image_limits is None
+
+    def check_part(
+        self, part: NDArray[Any], image: ImageMeasures | None, verdict: Verdict
+    ) -> Verdict:
+        """Turn a pass into "not_inspected" if the part is unlike the calibration parts.
+
+        An image of another size or bit depth does not fail either.
+        """
         if verdict.outcome == "not_inspected" or (parts := self._calibrator.parts) is None:
             return verdict
-        summary = summarize_part(part.reshape(-1, part.shape[-1]))
+        limits = parts.model.image_limits
+        if limits and image and (difference := limits.find_format_difference(image)):
+            reason = (
+                f"the frame is unlike the calibration images: {difference}. Check the camera's "
+                "settings, or call calibrate_threshold if the change is intended"
+            )
+            return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        summary = summarize_part(part.reshape(-1, part.shape[-1]), image)
         self._update_shift(parts, parts.model.compute_offset(summary))
         if verdict.outcome == "pass" and (difference := parts.model.find_difference(summary)):
             reason = (

@@ -35,4 +35,16 @@ stable=$(send_request "$part_type_url/channels/stable")
 floor=$(printf %s "$stable" | jq .version)
 result=$(send_request --data-binary "@$part_file" \
     "$part_type_url/scores?format=json&channel=stable&min_version=$floor")
+is_marked() { printf %s "$result" | jq --exit-status '.removed_patch_indices | length > 0' >/dev/null; }
+
+# A version keeps a retracted or withdrawn row, but that row must not make a part pass.
+if is_marked; then
+    version=$(printf %s "$result" | jq .version)
+    result=$(send_request --data-binary "@$part_file" \
+        "$part_type_url/scores?format=json&channel=stable&version=$version&without_removed_rows=1")
+fi
+if is_marked; then
+    echo "the part is not inspected: the node lacks the list of removed rows" >&2
+    exit 1
+fi
 printf %s "$result" | jq --compact-output '{version, score: (.distances | max)}'

@@ -34,7 +34,7 @@ from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER,
 from refbank.protocol.endpoint_trust import ScoringUrlQuery, ScoringUrls
 from refbank.protocol.enrollment import Enrollment
 from refbank.protocol.heads import HeadCheck, SignedHead
-from refbank.protocol.identity import Ancestor, ClusterIdentity
+from refbank.protocol.identity import Ancestor, ClusterIdentity, IdentityProof, IdentityProofQuery
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.moves import Move, MoveRequest
@@ -45,7 +45,13 @@ from refbank.protocol.packs import PackSummary
 from refbank.protocol.part_type_creation import PartTypeCreation
 from refbank.protocol.removed_rows import RemovedRowsQuery, RemovedRowsResponse
 from refbank.protocol.replication import HeadQuery, HeadResponse
-from refbank.protocol.scores import DIGEST_HEADER, EPOCH_HEADER, VERSION_HEADER
+from refbank.protocol.scores import (
+    DIGEST_HEADER,
+    EPOCH_HEADER,
+    REMOVAL_REVISION_HEADER,
+    REMOVED_COUNT_HEADER,
+    VERSION_HEADER,
+)
 from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
 from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.server.api import (
@@ -109,6 +115,7 @@ class Scores(msgspec.Struct):
     digest: str
     distances: list[float | None]
     vector_ids: list[int]
+    removed_patch_indices: list[int]
 
 
 class Health(msgspec.Struct):
@@ -518,6 +525,11 @@ OPERATIONS = {
         RemovedRowsResponse,
         query=RemovedRowsQuery,
     ),
+    "prove_identity": Operation(
+        "Have a voter with a quorum sign the nonce and the cluster's ID.",
+        IdentityProof,
+        query=IdentityProofQuery,
+    ),
     "check_outage": Operation(
         "Ask a node without a quorum whether it can serve its head, and for a station's deposited "
         "floor. With floor_version, raise that deposit.",
@@ -783,6 +795,8 @@ class DocumentBuilder:
                 VERSION_HEADER: {"required": True, "schema": {"type": "integer"}},
                 DIGEST_HEADER: {"required": True, "schema": {"type": "string"}},
                 EPOCH_HEADER: {"schema": {"type": "string"}},
+                REMOVAL_REVISION_HEADER: {"schema": {"type": "integer"}},
+                REMOVED_COUNT_HEADER: {"schema": {"type": "integer"}},
             }
         responses = {"200": success}
         if operation.response is None:

@@ -5,14 +5,19 @@ import pytest
 from msgspec.structs import replace
 
 from refbank.protocol.id_ranges import IdRanges
+from refbank.protocol.removal_notices import RemovalNotice, decode_notices, encode_notices
 from refbank.protocol.removed_rows import (
+    HeadRemovals,
     RemovalPosition,
     RemovedRowsStatement,
     sign_removed_rows,
     verify_removed_rows,
 )
+from refbank.protocol.scores import ScoreQuery, ScoreResult, decode_marks, encode_marks
 from refbank.protocol.signatures import SigningKey
 from refbank.replication.removed_row_list import RemovedRowList
+from refbank.scoring.guarded_views import GuardedViews
+from refbank.server.distribution.removal_marks import GuardState
 from refbank.server.distribution.removed_rows_offer import RemovedRowsOffer
 
 KEY, ID_COUNT = SigningKey("secret"), 80
@@ -99,3 +104,44 @@ def test_a_caller_with_a_recent_list_gets_only_the_added_ranges():
         assert is_delta == expects_delta
     restored = offer.add_list(*create_list([0], cluster_id="restored"))
     assert restored.encode_ranges(digests[-1]) == (IdRanges.from_ids([0]).encode(), False)
+
+
+def create_removals(start_revision, revision, vector_ids):
+    start, position = (replace(POSITION, revision=r) for r in (start_revision, revision))
+    return HeadRemovals(start, position, IdRanges.from_ids(vector_ids))
+
+
+def test_notices_extend_a_list_only_without_a_gap():
+    rows = RemovedRowList().add_list(*create_list([1], clean_version=3))
+    rows = rows.add_notices(create_removals(10, 12, [2]))
+    rows = RemovedRowList.decode(rows.add_notices(create_removals(11, 14, [2, 3])).encode())
+    assert rows.has_removals(replace(POSITION, revision=14, retracted_version=9))
+    assert rows.may_be_in_version(POSITION.lineage, 9)
+    assert rows.add_notices(create_removals(10, 12, [2])) is rows
+    rows = rows.add_notices(create_removals(15, 16, [4, 5]))
+    assert list_ids(rows.ranges) == {1, 2, 3, 4, 5}
+    assert not rows.has_removals(replace(POSITION, revision=16))
+    assert not rows.has_removals(replace(POSITION, revision=1, epoch="1-"))
+
+
+def test_a_marker_keeps_the_last_notices_that_fit_and_only_in_its_epoch():
+    notices = [RemovalNotice(n, 0, IdRanges.from_ids([n]).encode()) for n in range(40)]
+    assert decode_notices(encode_notices(notices, "0"), "0") == tuple(notices[-16:])
+    assert decode_notices(encode_notices(notices, "0"), "1-a") == decode_notices(b"1", "0") == ()
+    scattered_ids = np.random.default_rng(0).integers(0, 10**7, 10_000)
+    large = RemovalNotice(40, 0, IdRanges.from_ids(scattered_ids).encode())
+    assert decode_notices(encode_notices([*notices, large], "0"), "0") == ()
+    assert decode_notices(encode_notices([large, notices[0]], "0"), "0") == (notices[0],)
+
+
+def test_a_node_that_lacks_a_removals_rows_marks_every_patch():
+    def list_marked(removals):
+        state = GuardState(rows, removals, GuardedViews())
+        marks = state.mark_result(result, ScoreQuery()).marks
+        return np.flatnonzero(decode_marks(encode_marks(marks), 4)).tolist()
+
+    rows = RemovedRowList().add_list(*create_list([1], clean_version=3))
+    result = ScoreResult(3, "d", np.zeros(4), np.array([1, 2, 3, -1]))
+    assert list_marked(create_removals(10, 10, [])) == [0]
+    assert list_marked(create_removals(10, 11, [2])) == [0, 1, 3]
+    assert list_marked(create_removals(11, 12, [2])) == list_marked(None) == [0, 1, 2, 3]

@@ -9,9 +9,11 @@ import numpy as np
 import pytest
 
 from refbank import Client, Station
+from refbank.client.version_source import ClusterVersionSource
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
 from refbank.protocol.heads import read_statement
+from refbank.station.replica.replica import StationReplica
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -188,3 +190,54 @@ def test_old_disk_and_lagging_node_without_a_witness_keep_every_contribution(ope
     voters.restore_snapshots([0])
     voters.start_nodes([0, 2])
     assert voters.client.get_manifest("a", voters.publish_vectors(), **LIMIT).row_count == 3
+
+
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_a_lost_version_of_a_plants_node_passes_no_retracted_defect(
+    open_voters, stack, tmp_path, monkeypatch, scoring
+):
+    def inspect_defect():
+        verdicts.append(station.inspect_part(defect, above_threshold_only=True))
+        return verdicts[-1]
+
+    def prefer_plant_node(source):
+        return voters.cluster.endpoints[::-1]
+
+    def record_notice(replica, notice):
+        noticed_versions.append(notice.version)
+        return follow_notice(replica, notice)
+
+    voters, defect, verdicts = open_voters(1, 1), np.full((4, 4), 2.0), []
+    receipt = voters.submit_vectors()  # of the defect's patch
+    voters.client.wait_until_published(receipt, **LIMIT)
+    voters.take_snapshots()
+    voters.start_nodes()
+    lost_version = max(voters.publish_vectors() for _ in range(4))
+    voters.wait_for_head(1, lost_version)
+    catalog_path = voters.cluster.get_data_directory(1) / "catalog"
+    lost_digest = voters.client.get_manifest("a", **LIMIT).digest
+    wait_until(lambda: lost_digest.encode() in catalog_path.read_bytes())
+    with Client(voters.cluster.endpoints[1:], voters.cluster.admin_token) as client:
+        wait_until(lambda: client.score_patches("a", defect, **LIMIT).version == lost_version)
+    voters.kill_nodes([1])
+    voters.restore_snapshots()
+    voters.start_nodes()
+    voters.client.retract_contribution("a", receipt.contribution_id, reason="a defect", **LIMIT)
+    version = voters.client.wait_until_retracted("a", receipt.contribution_id, **LIMIT)
+    options = {"station_id": "s1", "state_directory": tmp_path / "s1", "scoring": scoring}
+    station = stack.enter_context(Station(voters.cluster.create_client(), "a", **options))
+    station.wait_until_ready(180)
+    station.calibrate_threshold(list(np.random.default_rng(0).normal(1, 0.01, (19, 4, 4))), 0.05)
+    wait_until(lambda: inspect_defect().outcome == "fail")
+
+    noticed_versions, follow_notice = [], StationReplica._follow_notice
+    monkeypatch.setattr(StationReplica, "_follow_notice", record_notice)
+    monkeypatch.setattr(ClusterVersionSource, "_list_urls", prefer_plant_node)
+    voters.start_nodes([1])
+    if scoring == "local":
+        wait_until(lambda: inspect_defect() and noticed_versions.count(lost_version) >= 2)
+        assert inspect_defect().version == version
+    else:
+        voters.kill_nodes([0])
+        wait_until(lambda: inspect_defect().version == lost_version)
+    assert "pass" not in {verdict.outcome for verdict in verdicts}

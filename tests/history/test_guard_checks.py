@@ -68,3 +68,16 @@ def test_a_refusal_needs_an_earlier_removal_and_an_uncovered_patch(line):
     assert list_promises(line) == ["P5"]
     line.judge_part(1, threshold=1e9, **refusal)
     assert list_promises(line) == ["P5", "P5"]
+
+
+@pytest.mark.parametrize("evidence", ["earlier pass", "confirmation"])
+def test_an_outage_excuses_no_removal_that_the_station_knew(line, evidence):
+    line.retract_contribution(0)
+    line.now += 60
+    if evidence == "earlier pass":
+        line.judge_part(1, threshold=1e9)
+    outage = [QuorumChange(recorded_at=line.now + 1, has_quorum=False)]
+    line.now += 1000
+    age_seconds = 1010 if evidence == "confirmation" else None
+    line.judge_part(1, threshold=line.threshold, seconds_since_confirmation=age_seconds)
+    assert list_promises(line, outage) == ["removal guard"]

@@ -1,16 +1,25 @@
 """A node that relays heads cannot make an old one look current."""
 
 import asyncio
+from types import SimpleNamespace
 
 import aiohttp
 import msgspec
 import pytest
 from aiohttp import test_utils, web
+from msgspec.structs import replace
 
 from refbank import AsyncClient
+from refbank.protocol.channels import VersionPointer
+from refbank.protocol.confirmations import (
+    get_confirmed_digest,
+    sign_confirmation,
+    verify_confirmation,
+)
 from refbank.protocol.credentials import create_credential, sign_token
-from refbank.protocol.heads import SignedHead, read_statement, sign_head
+from refbank.protocol.heads import HeadStatement, SignedHead, read_statement, sign_head
 from refbank.protocol.identity import CLUSTER_HEADER
+from refbank.protocol.signatures import SigningKey
 from refbank.storage.blobs import BlobStore
 
 
@@ -80,3 +89,28 @@ async def test_every_kind_of_node_proves_the_age(shared_cluster, published_bank,
                 source = client.create_version_source("published", BlobStore(tmp_path))
                 age_seconds = (await source.wait_for_head(None, 0)).age_seconds
             assert source.head_url == url and age_seconds >= 0
+
+
+def test_a_confirmation_names_a_digest_and_the_last_removal():
+    def is_confirmed(confirmation, **changes):
+        return verify_confirmation(key.public_key, "n", replace(head, **changes), confirmation)
+
+    key, part_type = SigningKey("secret"), SimpleNamespace(part_type_id="p")
+    head = HeadStatement(
+        cluster=None,
+        part_type=part_type,
+        version=3,
+        digest="d3",
+        epoch="0",
+        removal_revision=8,
+        needs_confirmed_state=True,
+    )
+    confirmation = sign_confirmation([key], "n", head, 0.0)
+    assert is_confirmed(confirmation) and is_confirmed(confirmation, removal_revision=9)
+    for changes in {"digest": "lost"}, {"removal_revision": 7}, {"epoch": "1-a"}:
+        assert not is_confirmed(confirmation, **changes)
+    assert get_confirmed_digest(confirmation, VersionPointer(7, "lost")) == "d3"
+    forged = replace(confirmation, state=replace(confirmation.state, digest="lost"))
+    assert not is_confirmed(forged, digest="lost")
+    stripped = replace(confirmation, state=None)  # as a node of release 0.6.0 relays it
+    assert not is_confirmed(stripped) and is_confirmed(stripped, needs_confirmed_state=False)

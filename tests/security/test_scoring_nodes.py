@@ -430,3 +430,24 @@ async def test_one_endpoint_ends_a_replica_only_with_a_later_signed_identity(
             (outcome,) = await asyncio.gather(source.wait_for_head(None, 0), return_exceptions=True)
     assert (type(outcome) is errors.ForeignClusterError) == expected
     assert isinstance(outcome, Exception) != has_own_node
+
+
+@pytest.mark.parametrize("node_index", [0, 3], ids=["storage node", "scoring-only node"])
+async def test_a_live_cluster_replaces_one_that_was_created_under_a_fast_clock(
+    shared_cluster, published_bank, tmp_path, node_index
+):
+    async with shared_cluster.create_async_client() as client:
+        live = await client.fetch_cluster_identity()
+        token = (
+            await client.create_credential(
+                "station", "s1", may_replicate=True, part_types=["published"]
+            )
+        ).token
+    own = ClusterIdentity(cluster_id="old", created_at_ms=live.started_at_ms + 10**10)
+    async with test_utils.TestServer(web.Application()) as stopped_server:
+        urls = [shared_cluster.endpoints[node_index], str(stopped_server.make_url(""))]
+    async with AsyncClient(urls, token) as client, asyncio.timeout(180):
+        client._connection.cluster.identity = own
+        source, outcome = client.create_version_source("published", BlobStore(tmp_path)), None
+        while type(outcome) is not errors.ForeignClusterError:
+            (outcome,) = await asyncio.gather(source.wait_for_head(None, 0), return_exceptions=True)

@@ -3,8 +3,12 @@
 import asyncio
 import contextlib
 import errno
+import json
+import os
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -406,6 +410,50 @@ def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatc
                 line.cluster.start_node(index)
             wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
             assert station.inspect_part(line.defect).outcome != "pass"
+
+
+@pytest.mark.parametrize("scoring", ["local", "cluster"])
+def test_the_status_names_a_station_until_it_has_confirmed_a_removal(line, monkeypatch, scoring):
+    """No version applies the removal, as under the policy `manual`."""
+
+    def ignore_news(*_):
+        is_cut_off.set()
+
+    def is_listed():
+        return "station_lags_retraction" in line.list_problem_kinds()
+
+    is_cut_off = threading.Event()
+    with line.open_ready_station(scoring=scoring), line.hold_merges():
+        with monkeypatch.context() as patch:
+            patch.setattr(RemovalTracker, "observe_head", ignore_news)
+            patch.setattr(RemovalTracker, "_add_list", ignore_news)
+            line.remove_defect()
+            wait_until(lambda: is_cut_off.is_set() and is_listed())
+        # The ignored answer has advanced the poll's cursor.
+        line.client.withdraw_rows(
+            line.part_type,
+            [RowSelection(contribution_id=line.receipt.contribution_id, row_indices=(0,))],
+            reason="a test",
+        )
+        wait_until(lambda: not is_listed())
+
+
+def test_the_documented_http_station_uses_the_marks(line, tmp_path):
+    def score_defect():
+        result = subprocess.run(command, env=environment, capture_output=True, text=True)
+        return json.loads(result.stdout)["score"] if result.returncode == 0 else 0.0
+
+    np.save(tmp_path / "summary.npy", line.good_part[2:4])
+    np.save(tmp_path / "part.npy", line.defect)
+    script = Path(__file__).parents[2] / "examples" / "station.sh"
+    command = [script, line.cluster.endpoints[0], line.part_type, "s9", "1"]
+    command += [tmp_path / "summary.npy", tmp_path / "part.npy"]
+    token = line.client.create_credential("station", "s9").token
+    environment = os.environ | {"REFBANK_TOKEN": token, "no_proxy": "*"}
+    assert 0 < score_defect() < 0.01
+    line.client.set_promotion_policy(line.part_type, "manual")
+    line.remove_defect()
+    wait_until(lambda: score_defect() > 0.1)
 
 
 def test_concurrent_removals_leave_no_gap_in_the_notices(line):

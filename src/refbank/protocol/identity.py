@@ -16,7 +16,7 @@ from refbank.protocol.signatures import SigningKey, verify_signature
 
 CLUSTER_HEADER = "Refbank-Cluster"  # in each response: the node's ClusterIdentity as JSON
 CLUSTER_ID_HEADER = "Refbank-Cluster-Id"  # in a request: a node of another cluster refuses it
-IDENTITY_PROOF_PATH = "/v1/identity-proof"
+IDENTITY_PROOF_PATH = "/v1/replica/identity-proof"
 
 T = TypeVar("T")
 Relation = Literal["same", "descendant", "foreign"]

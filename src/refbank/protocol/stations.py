@@ -66,9 +66,10 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     scoring_reason: _Reason | None = None
     loaded_version: _Version | None = None  # of its replica
     replica_stall: _Reason | None = None  # its cause
-    # Its guard has every removal up to this `RemovalPosition`. Release 0.6.0 reports none.
+    # Its guard has every removal up to this `RemovalPosition`. The collector sets it for 0.6.0.
     epoch: _Name | None = None
     removal_revision: _Version | None = None
+    has_site_node: bool = False  # set by the collector: a scoring-only node is at its `site`
     is_closed: bool = False  # this is the session's last report
     threshold: Annotated[float, Meta(ge=0)] | None = None  # None without a calibration
     recent_part_count: Annotated[int, Meta(ge=0)] = 0  # that the next two fields describe

@@ -1,4 +1,4 @@
-"""The last reports of stations that score on a replica, stored on each storage node's disk.
+"""The last reports of stations that score in their plant, stored on each storage node's disk.
 
 Such a station goes on inspecting while it is cut off, and cannot report again to a restarted or
 new collector. Its last report is the only evidence that it may pass defects.
@@ -24,6 +24,11 @@ _Reports = dict[str, dict[str, ReceivedReport]]  # by part type ID and station I
 
 def has_replica(report: StationReport) -> bool:
     return report.scoring == "local" and not report.is_closed
+
+
+def may_inspect_offline(report: StationReport) -> bool:
+    """Return whether the station can go on without the center, on its replica or a plant's node."""
+    return has_replica(report) or (report.has_site_node and not report.is_closed)
 
 
 class ReplicaReports:
@@ -59,7 +64,7 @@ class ReplicaReports:
         """With `is_copy`, it comes from another node, and counts only if it is the newest."""
         reports, uses_replica = (
             self._reports.setdefault(part_type_id, {}),
-            has_replica(received.report),
+            may_inspect_offline(received.report),
         )
         previous = reports.get(received.station_id)
         if is_copy:
@@ -70,7 +75,7 @@ class ReplicaReports:
         elif previous is None and not uses_replica:
             return
         reports[received.station_id], self._is_saved = received, False
-        if previous is None or has_replica(previous.report) != uses_replica:
+        if previous is None or may_inspect_offline(previous.report) != uses_replica:
             self.changed.notify()
 
     async def save_reports(self) -> None:

@@ -17,19 +17,21 @@ from refbank.protocol.stations import (
     ReceivedReport,
     StationReport,
 )
-from refbank.server.replica_reports import has_replica
+from refbank.server.replica_reports import has_replica, may_inspect_offline
 
 _SILENCE_SECONDS = 3 * REPORT_INTERVAL_SECONDS
 # Of a threshold and its part type's median, either way. See journal/station-thresholds.md.
 _MAX_THRESHOLD_RATIO = 1.15
 _MAX_UNINSPECTED_SHARE = 0.05  # as in deploy/alerts.yml
 
+LastRemoval = tuple[str | None, int]  # the epoch and the revision of a RemovalPosition
+
 
 def _add_report_age(
     problem: Problem, part_type: str, received: ReceivedReport, now: float
 ) -> Problem:
     age_seconds = now - received.received_at
-    if age_seconds < _SILENCE_SECONDS or not has_replica(received.report):
+    if age_seconds < _SILENCE_SECONDS or not may_inspect_offline(received.report):
         return problem
     message = (
         f"{problem.message.removesuffix('.')}. Its last report is {age_seconds / 60:.0f} minutes "
@@ -49,6 +51,13 @@ def lags_retraction(
     if report.channel == "stable" and stable_version is not None:
         retracted_version = min(retracted_version, stable_version)
     return has_replica(report) and 0 < (report.loaded_version or 0) < retracted_version
+
+
+def lacks_removal(report: StationReport, last_removal: LastRemoval) -> bool:
+    """Return whether an open station has not confirmed that its guard has `last_removal`."""
+    epoch, revision = last_removal
+    confirmed_revision = (report.removal_revision or 0) if report.epoch == epoch else 0
+    return confirmed_revision < revision and not report.is_closed
 
 
 def _find_defect_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
@@ -109,13 +118,20 @@ def find_station_problems(
     retracted_version: int,
     now: float,
     stable_version: int | None = None,
+    last_removal: LastRemoval = (None, 0),
 ) -> Iterator[Problem]:
-    for problem in _find_reported_problems(part_type, received, retracted_version, stable_version):
+    for problem in _find_reported_problems(
+        part_type, received, retracted_version, stable_version, last_removal
+    ):
         yield _add_report_age(problem, part_type, received, now)
 
 
 def _find_reported_problems(
-    part_type: str, received: ReceivedReport, retracted_version: int, stable_version: int | None
+    part_type: str,
+    received: ReceivedReport,
+    retracted_version: int,
+    stable_version: int | None,
+    last_removal: LastRemoval,
 ) -> Iterator[Problem]:
     subject, report = f"{part_type}/{received.station_id}", received.report
     is_kept_back = stable_version is not None and (report.version or 0) < retracted_version
@@ -129,7 +145,15 @@ def _find_reported_problems(
             f"{retracted_version} is the first that has replaced all of those rows; promote it or "
             "a later one.",
         )
-    if lags_retraction(report, retracted_version, stable_version):
+    if lacks_removal(report, last_removal):
+        yield Problem(
+            kind="station_lags_retraction",
+            subject=subject,
+            message=f"Station {received.station_id} has not confirmed the last retraction or "
+            f"withdrawal of {part_type}, so it may pass the removed defects. A connected station "
+            "confirms within seconds. Otherwise check its network, or stop its line.",
+        )
+    elif lags_retraction(report, retracted_version, stable_version):
         yield Problem(
             kind="station_lags_retraction",
             subject=subject,

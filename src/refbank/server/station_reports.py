@@ -31,10 +31,16 @@ from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.peers import rank_members
-from refbank.server.replica_reports import REPLICA_EXPIRY_SECONDS, ReplicaReports, has_replica
+from refbank.server.replica_reports import (
+    REPLICA_EXPIRY_SECONDS,
+    ReplicaReports,
+    may_inspect_offline,
+)
 from refbank.server.station_problems import (
+    LastRemoval,
     find_station_problems,
     find_threshold_problems,
+    lacks_removal,
     lags_retraction,
 )
 from refbank.server.verdicts.counts import VerdictCounter
@@ -51,7 +57,7 @@ _MIN_RETURN_COUNT = 3
 
 
 def _get_expiry_seconds(report: StationReport) -> float:
-    return REPLICA_EXPIRY_SECONDS if has_replica(report) else EXPIRY_SECONDS
+    return REPLICA_EXPIRY_SECONDS if may_inspect_offline(report) else EXPIRY_SECONDS
 
 
 @dataclass
@@ -226,7 +232,11 @@ class StationReports:
         self, part_type: str, station_id: str, report: StationReport
     ) -> ReceivedReport:
         """Keep the report on this node, and pass its tallies to the counter."""
-        state = msgspec.structs.replace(report, tallies=None)
+        sites = {m.site for m in self._catalog.list_members() if m.is_scoring_only}
+        state = msgspec.structs.replace(report, tallies=None, has_site_node=report.site in sites)
+        if report.removal_revision is None:  # Release 0.6.0 guards once it is connected.
+            epoch, revision = self._get_last_removal(part_type)
+            state = msgspec.structs.replace(state, epoch=epoch, removal_revision=revision)
         received = self.get_table(part_type).add_report(station_id, state, time.time())
         session = (self._catalog.part_types[part_type].part_type_id, station_id, report.session_id)
         sequence = self._counter.add_batch(session, get_site(station_id, report), report.tallies)
@@ -269,6 +279,9 @@ class StationReports:
             for received in self.get_table(name).list_reports(now):
                 yield name, received, version
 
+    def _get_last_removal(self, name: str) -> LastRemoval:
+        return self._catalog.epoch, self._catalog.get_removal_revision(name)
+
     def _get_stable_version(self, name: str) -> int | None:
         stable = self._catalog.get_separate_stable(name)
         return None if stable is None else stable.version
@@ -277,7 +290,9 @@ class StationReports:
         now = time.time()
         for name, received, retracted_version in self._list_collected(now):
             stable_version = self._get_stable_version(name)
-            yield from find_station_problems(name, received, retracted_version, now, stable_version)
+            yield from find_station_problems(
+                name, received, retracted_version, now, stable_version, self._get_last_removal(name)
+            )
         for name in self._list_collected_names():
             yield from find_threshold_problems(name, self.get_table(name).list_reports(now), now)
         yield from self._counter.list_problems(self.is_collector)
@@ -293,9 +308,8 @@ class StationReports:
                     scoring_reason=report.scoring_reason,
                     loaded_version=report.loaded_version,
                     reported_at=received.received_at,
-                    lags_retraction=lags_retraction(
-                        report, retracted_version, self._get_stable_version(name)
-                    ),
+                    lags_retraction=lacks_removal(report, self._get_last_removal(name))
+                    or lags_retraction(report, retracted_version, self._get_stable_version(name)),
                     threshold=report.threshold,
                     recent_part_count=report.recent_part_count,
                     reject_rate=report.reject_rate,

@@ -40,6 +40,7 @@ from refbank.server.api.evaluation import EvaluationApi
 from refbank.server.api.extractors import ExtractorApi
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.heads import HeadApi
+from refbank.server.api.identity_proofs import IdentityProofApi
 from refbank.server.api.internal import InternalApi
 from refbank.server.api.monitoring import MonitoringApi
 from refbank.server.api.orphans import OrphanApi
@@ -241,6 +242,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         StationApi,
         VerdictApi,
         HeadApi,
+        IdentityProofApi,
         SignedRemovalApi,
         WithdrawalApi,
         VersionApi,

@@ -45,7 +45,8 @@ _MIN_POLL_INTERVAL_SECONDS = 0.25  # Removals in quick succession share a respon
 _RETRY_SECONDS = 1.0
 _URGENT_POLL_INTERVAL_SECONDS = 0.02  # once a part may be waiting
 _WAIT_SECONDS = 5.0  # Parts wait this long after the news of a removal for its rows.
-_REPORT_INTERVAL_SECONDS = 5.0  # Removals in quick succession share a report.
+_REPORT_DELAY_SECONDS = 1.0  # It spreads the stations' reports of a removal.
+_REPORT_INTERVAL_SECONDS = 4.0  # Removals in quick succession share a report.
 _MAX_PAGE_COUNT = 8  # of unpublished removals. Each repeats those that are still unpublished.
 
 logger = logging.getLogger(__name__)
@@ -349,11 +350,13 @@ class RemovalTracker:
 
     async def _report_positions(self) -> None:
         """The status names the stations that have not confirmed a removal."""
-        reported = self.get_position()
+        reported: tuple[str | None, int] = self.get_position()
         while True:
-            await asyncio.sleep(scale_timer(_REPORT_INTERVAL_SECONDS) * random.uniform(0.5, 1.0))
-            if reported != (reported := self.get_position()) and reported[1] > 0:
+            await asyncio.sleep(scale_timer(_REPORT_DELAY_SECONDS) * random.uniform(0.5, 1.5))
+            if reported != (position := self.get_position()) and position[1] > 0:
+                reported = position
                 self.request_report()
+                await asyncio.sleep(scale_timer(_REPORT_INTERVAL_SECONDS))
 
     async def _poll_lists(self, poller: RemovedRowPoller) -> None:
         while True:

@@ -49,6 +49,26 @@ def _list_outages(
     return [(start, end + _RECONNECTION_SECONDS) for start, end in outages]
 
 
+def _find_due_time(
+    verdict: Verdict, outages: Sequence[Interval], process_due_times: dict[tuple[str, int], float]
+) -> float:
+    """Return up to when the station of a "pass" must know all acknowledged removals.
+
+    An outage excuses only later ones: the station keeps what it knew at its process's last pass
+    before the outage, and at its version's confirmation. Call it for each pass in turn.
+    """
+    due_at = verdict.started_at - MAX_GUARD_SECONDS
+    process = verdict.station_id, verdict.process_id
+    earlier_due_at = process_due_times.get(process, -math.inf)
+    if not any(start <= verdict.recorded_at and due_at <= end for start, end in outages):
+        process_due_times[process] = max(due_at, earlier_due_at)
+        return due_at
+    age_seconds = verdict.seconds_since_confirmation
+    return min(
+        due_at, max(earlier_due_at, -math.inf if age_seconds is None else due_at - age_seconds)
+    )
+
+
 def _score_without_rows(
     verdict: Verdict, snapshot: Snapshot, bank: Bank, calls: Iterable[RemovalCall]
 ) -> float | None:
@@ -85,13 +105,12 @@ def check_removal_guard(
     restore_times = [restore.recorded_at for restore in history.list_events(Restore)]
     list_outages = functools.cache(functools.partial(_list_outages, history, quorum_changes))
     build_bank = functools.lru_cache(4)(lambda v: history.build_bank(history.snapshots[v]))
+    process_due_times: dict[tuple[str, int], float] = {}
     for verdict in history.list_events(Verdict):
         if verdict.score is None or (version := verdict.score.version) not in history.snapshots:
             continue
         prefix, threshold = f"{describe_verdict(verdict)} on {version=}", verdict.threshold or 0.0
-        due_at, ended_at = verdict.started_at - MAX_GUARD_SECONDS, verdict.recorded_at
-        outages = list_outages(verdict.station_id)
-        is_connected = not any(start <= ended_at and due_at <= end for start, end in outages)
+        ended_at = verdict.recorded_at
         try:
             score_part = functools.partial(
                 _score_without_rows, verdict, history.snapshots[version], build_bank(version)
@@ -102,7 +121,8 @@ def check_removal_guard(
             score = score_part(c for c in calls if c.recorded_at <= ended_at)
             if score is None or score * (1 + RELATIVE_TOLERANCE) <= threshold:
                 yield Violation("P5", f"{prefix} lost a part that needs no removed row")
-        elif verdict.outcome == "pass" and is_connected:
+        elif verdict.outcome == "pass":
+            due_at = _find_due_time(verdict, list_outages(verdict.station_id), process_due_times)
             restored_at = max((at for at in restore_times if at <= ended_at), default=-math.inf)
             score = score_part(
                 c for c in calls if c.is_acknowledged and restored_at < c.recorded_at <= due_at

@@ -80,6 +80,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Channels](channels.md)
 - [`stable` waits after a disaster](suspended-promotions.md)
 - [Evaluation, and the gate's computation](promotion-gate.md)
+- [Stored protections](stored-protections.md)
 - [One kind of confirmed record](confirmed-records.md)
 - [The removal guard](removal-guard.md)
 - [Images at the station](images.md)

@@ -195,7 +195,7 @@ def test_an_old_disk_ends_no_later_registration_and_repeats_a_lost_one(line):
 def test_a_known_defect_is_registered_without_a_sync(line):
     with open_station(line) as station:
         station.add_known_defect(create_defect(line), defect_id="crack")
-        wait_until(lambda: list_defect_ids(line) == ["crack"])
+        assert list_defect_ids(line) == ["crack"]
 
 
 def test_a_registration_that_an_outage_has_failed_is_repeated_without_a_sync(line, monkeypatch):

@@ -617,8 +617,8 @@ class Station:
     ) -> None:
         """Keep a defective part that fails now. While it would pass, no part passes.
 
-        The next sync registers it with the cluster, so that no version on which it would pass
-        becomes `stable`.
+        The call registers it with the cluster, so that no version on which it would pass becomes
+        `stable`. After an outage, the station does that once it connects. An override of it ends.
         If its file is later missing or corrupt, no part passes until it is added again or removed.
         """
         components, timeout_seconds = self._components, validate_timeout(timeout_seconds)
@@ -630,6 +630,7 @@ class Station:
             verdict = components.inspector.inspect_part(part, SearchMode(), timeout_seconds)
         rows = convert_to_rows(part, name="patches")
         components.known_defects.add_defect(defect_id, rows, verdict)
+        components.register_new_defects(timeout_seconds)
 
     @_track_call
     def override_known_defect(

@@ -1,0 +1,16 @@
+# An interrupted addition left a listed defect without the gate (R3, H1)
+
+**Found by** an independent tester. After a timeout or a crash during the first defect's addition, the set
+listed it, but each commit still moved `stable`.
+
+**Cause.** `rerun_gate` separated `stable` from the head in a second write, which a disconnect or a crash
+cancelled.
+
+**Fix.** The record's own transaction separates `stable` and raises `gate_revision`. A node also checks each
+part type once after its start, for data that 0.6.0 has left in that state.
+
+**Cost.** Concurrent registrations on several nodes now conflict on the channel's key, and repeat their
+batch.
+
+**Test.** `test_the_transaction_that_adds_a_defect_separates_stable_from_the_head` and
+`test_a_defect_that_release_0_6_has_left_without_the_gate_is_protected`.

@@ -142,8 +142,10 @@ class LedgerCalls(ChannelCalls):
         _check_contribution_size(values.shape)
         rows = convert_to_rows(values)
         trailer = b"" if origins is None else msgspec.json.encode(origins)
-        if len(trailer) > min(MAX_ORIGINS_BYTES, MAX_CONTRIBUTION_BYTES - rows.nbytes):
-            trailer = b""
+        if len(trailer) > (limit := min(MAX_ORIGINS_BYTES, MAX_CONTRIBUTION_BYTES - rows.nbytes)):
+            raise InvalidInputError(
+                f"origins take {len(trailer)} bytes; expected at most {limit}, so split the upload"
+            )
         headers = {BATCH_IDS_HEADER: format_batch_ids(batch_ids)} if len(batch_ids) else {}
         headers |= {WAS_HELD_HEADER: "true"} if was_held else {}
 

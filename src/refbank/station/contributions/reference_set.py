@@ -16,7 +16,7 @@ from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.origins import Approval
 from refbank.station.contributions.budgets import Budgets
 from refbank.station.database import Database
-from refbank.system.priority import yield_to_live_parts
+from refbank.system.priority import iterate_between_live_parts, yield_to_live_parts
 from refbank.vectors import Vectors, convert_to_rows
 
 _SEGMENT_BYTES = 4 * 2**20
@@ -32,6 +32,7 @@ _COVERAGE_DTYPE = np.dtype(
     ]
 )
 _ORIGIN_DTYPE = np.dtype([("batch_id", "<i8"), ("patch_index", "<i8")])
+_SEGMENTS_QUERY = "SELECT array_id, batch_id FROM segments ORDER BY array_id"
 UNKNOWN_PATCH_INDEX = -1
 UNSCORED_VERSION = 0  # the `scored_version` of a segment that the next sync must score
 _SEGMENT_DIGESTS_QUERY = (
@@ -205,6 +206,12 @@ class ReferenceSet:
         rows = self._database.run_query(statement, batch_id)
         return Approval(batch_id=batch_id, batch_digest=rows[0][0] if rows else None)
 
+    def list_approvals(self, array_ids: Collection[int]) -> list[Approval]:
+        """Return the approvals of those segments."""
+        rows, selected = self._database.run_query(_SEGMENTS_QUERY), set(array_ids)
+        batch_ids = {batch_id for array_id, batch_id in rows if array_id in selected}
+        return list(map(self.read_approval, iterate_between_live_parts(sorted(batch_ids))))
+
     def find_origins(
         self, batch_id: int, array_id: int, row_indices: NDArray[np.intp]
     ) -> PatchOrigins:
@@ -278,7 +285,7 @@ class ReferenceSet:
 
     def list_array_ids(self, batch_ids: Collection[int] | None = None) -> list[int]:
         """Return the segments of `batch_ids`, or of all batches."""
-        rows = self._database.run_query("SELECT array_id, batch_id FROM segments ORDER BY array_id")
+        rows = self._database.run_query(_SEGMENTS_QUERY)
         return [key for key, batch_id in rows if batch_ids is None or batch_id in batch_ids]
 
     def list_unsummarized_array_ids(self) -> list[int]:

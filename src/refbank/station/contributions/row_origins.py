@@ -2,11 +2,22 @@
 
 from __future__ import annotations
 
+import logging
 import time
+from collections.abc import Sequence
 
+import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from refbank.protocol.origins import MAX_ORIGINAL_COUNT, ApprovalRows, Original, Origins
+from refbank.protocol.origins import (
+    MAX_ORIGINAL_COUNT,
+    MAX_ORIGINS_BYTES,
+    Approval,
+    ApprovalRows,
+    Original,
+    Origins,
+)
 from refbank.station.contributions.outbox import (
     Fingerprints,
     Outbox,
@@ -21,6 +32,33 @@ from refbank.station.contributions.reference_set import (
     create_patch_origins,
 )
 from refbank.system.priority import iterate_between_live_parts
+
+_APPROVAL_OVERHEAD_BYTES = 64  # of its ApprovalRows
+_ROW_BYTES = 32  # for its indices, also in the originals of a resend
+
+logger = logging.getLogger(__name__)
+
+
+def compute_max_row_count(approvals: Sequence[Approval]) -> int:
+    """Return how many rows of these batches one upload can describe, whichever are selected."""
+    sizes = np.sort([len(msgspec.json.encode(item)) for item in approvals])[::-1]
+    totals = np.cumsum(sizes + _APPROVAL_OVERHEAD_BYTES + _ROW_BYTES)
+    if (count := int(totals.searchsorted(MAX_ORIGINS_BYTES))) < len(totals):
+        return count
+    return count + (MAX_ORIGINS_BYTES - int(totals[-1:].sum())) // _ROW_BYTES
+
+
+def _fit_origins(origins: Origins) -> Origins:
+    """Release 0.6.0 has queued larger uploads. A withdrawal needs only each batch's identity."""
+    for name in ("image_url", "operator", "part_id"):
+        if len(msgspec.json.encode(origins)) <= MAX_ORIGINS_BYTES:
+            break
+        logger.warning("an upload of %d batches omits their %s", len(origins.approvals), name)
+        approvals = (
+            replace(a, approval=replace(a.approval, **{name: None})) for a in origins.approvals
+        )
+        origins = replace(origins, approvals=tuple(approvals))
+    return origins
 
 
 def read_row_origins(
@@ -87,4 +125,4 @@ def create_origins(reference_set: ReferenceSet, outbox: Outbox, entry: OutboxEnt
         for batch_id, indices_by_row in sorted(rows.items())
     )
     originals = tuple(_list_originals(outbox, entry))
-    return Origins(approvals=approvals, sent_at=time.time(), originals=originals)
+    return _fit_origins(Origins(approvals=approvals, sent_at=time.time(), originals=originals))

@@ -15,6 +15,7 @@ from refbank.station.contributions.redundant_patches import (
     take_redundant_patches,
 )
 from refbank.station.contributions.reference_set import PatchOrigins, ReferenceSet
+from refbank.station.contributions.row_origins import compute_max_row_count
 from refbank.station.contributions.summary import POOL_BYTES, Candidates
 from refbank.station.contributions.working_set import WorkingSet, choose_working_set, split_batches
 from refbank.station.database import Database
@@ -152,6 +153,10 @@ class Summarizer:
         threshold, dimension = properties.filter_threshold, properties.dimension
         new_count, version = reference_set.count_unsummarized_patches(), properties.checked_version
         candidates, selected_count = None, 0
+        entry_row_count = min(
+            POOL_BYTES // (4 * dimension),
+            compute_max_row_count(reference_set.list_approvals(array_ids)),
+        )
         while selected_count < available_count and not self._is_outbox_full():
             if candidates is None:
                 array_ids = self.exclude_held(array_ids)
@@ -162,7 +167,7 @@ class Summarizer:
                 for points in self._read_kept_points(version, is_offline, last_entry_id):
                     candidates.cover_with(points)
                 uncovered = candidates.find_uncovered()
-            max_count = min(available_count - selected_count, POOL_BYTES // (4 * dimension))
+            max_count = min(available_count - selected_count, entry_row_count)
             vectors, origins = candidates.select_farthest(max_count)
             with database.open_transaction():
                 if self.exclude_held(array_ids) != array_ids:

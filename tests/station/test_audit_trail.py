@@ -89,6 +89,25 @@ def test_command_names_the_contribution_that_let_a_part_pass(station, line, clus
     assert exit_code == 1 and "the trail starts at" in error
 
 
+@pytest.mark.parametrize("options", [{}, {"exact_above_share": 0.7}])
+def test_command_names_an_approved_defect_that_does_not_cover_the_worst_patch(
+    station, line, cluster, capsys, options
+):
+    part = line.sample_patches(20)
+    part[5, 4] = 1.5
+    with line.open_station("careless") as careless:
+        careless.add_approved_patches(part[5:6], part_id="B-7")
+        line.sync_station(careless)
+    part[6:] = line.export_bank()[:14] + 0.002
+    part[:5] = line.export_bank()[14:19]
+    verdict = station.inspect_part(part, part_id="A-1042", **options)
+    (record,) = station.list_verdicts("A-1042")
+    assert record.worst_patch_index != 5 and record.covering_vector_ids[0] == verdict.vector_ids[5]
+    arguments = "--state-directory", line.directory / "s1", "--client-config"
+    text = run_explain(capsys, "A-1042", *arguments, cluster.client_config_path)[1]
+    assert re.search(rf"\nB-7 +careless +\d+ +{verdict.vector_ids[5]} ", text)
+
+
 @pytest.mark.parametrize("changes", [{"version": 1_000_000}, {"cluster_id": "other"}])
 def test_row_of_another_history_is_not_traced(station, line, changes):
     fields = {"version": 1, "score": 1.0, "threshold": 2.0, "nearest_vector_id": 3} | changes

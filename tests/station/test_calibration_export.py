@@ -1,4 +1,5 @@
 import zipfile
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import numpy as np
@@ -7,8 +8,12 @@ import pytest
 from refbank import errors
 from refbank.protocol.limits import MAX_SHARED_CALIBRATION_COUNT
 from refbank.station.calibration import version_history
+from refbank.station.database import Properties
 from refbank.station.inspection import calibration_export
+from refbank.station.inspection.defect_files import DefectFiles, KnownDefect
+from refbank.station.inspection.known_defects import MAX_DEFECT_COUNT
 from refbank.testing import LocalCluster
+from refbank.vectors import MAX_DIMENSION
 
 
 @pytest.fixture
@@ -130,6 +135,32 @@ def test_a_copy_replaces_no_own_calibration(line, export_path, monkeypatch, is_u
         with pytest.raises(errors.ConflictError, match="already has a calibration"):
             station.copy_calibration("s1")
         assert [path.read_bytes()] == stored
+
+
+def test_a_slow_calibration_does_not_replace_a_later_one(line, export_path):
+    def iterate_slowly():
+        yield from line.sample_parts(99)
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(station.calibrate_threshold, line.sample_parts(39), 0.05).result()
+
+    with line.open_station() as station:
+        with pytest.raises(errors.ConflictError, match="started after this one"):
+            station.calibrate_threshold(iterate_slowly())
+        assert station.get_state().calibration.part_count == 39
+
+
+def test_an_export_with_the_most_and_widest_defects_can_be_read(line, export_path, monkeypatch):
+    patches = np.ones((8, MAX_DIMENSION), np.float32)
+    defect = KnownDefect(
+        dimension=MAX_DIMENSION, digest="0", sample_data=patches.tobytes(), sample_distances=[1] * 8
+    )
+    defect_ids = [f"d-{index}" for index in range(MAX_DEFECT_COUNT)]
+    monkeypatch.setattr(DefectFiles, "list_defect_ids", lambda _: defect_ids)
+    monkeypatch.setattr(DefectFiles, "read_defect", lambda *_: (defect, patches))
+    properties = Properties(part_type=line.part_type, station_id="s1")
+    calibration_export.export_to_file(line.directory / "s1", properties, export_path)
+    with calibration_export.open_export(export_path) as export:
+        assert [item[0] for item in export.read_defects()] == defect_ids
 
 
 def test_known_defect_that_passes_by_now_still_stops_passes(line, export_path):

@@ -14,6 +14,7 @@ from refbank import errors
 from refbank.images.measures import ImageMeasures
 from refbank.protocol.extractors import compute_extractor_id
 from refbank.station.calibration.image_limits import fit_image_limits
+from refbank.station.state_files import read_state_file, write_state_file
 
 GOOD = create_pixels(np.random.default_rng(2))  # the first approved image
 FORK_PROGRAM = """
@@ -133,6 +134,20 @@ def test_a_short_frame_of_a_defective_part_does_not_fail_either(line):
         calibrate_station(station, create_images(19, seed=3))
         outcomes = [station.inspect_part(encode_image(defect[:n])).outcome for n in (128, 112, 90)]
     assert outcomes == ["fail", "not_inspected", "not_inspected"]
+
+
+def test_a_calibration_without_sizes_keeps_judging_and_is_listed(line, station):
+    calibrate_station(station, create_images(19, seed=3))
+    station.close()
+    stored = read_state_file(path := line.directory / "s1" / "calibration", list)
+    del stored[1]["images"]  # as release 0.6.0 has stored it
+    write_state_file(path, stored)
+    with line.open_station() as station:
+        station.wait_until_ready()
+        assert station.inspect_part(encode_image(GOOD)).outcome == "pass"
+        line.wait_until(lambda: "station_lacks_image_limits" in line.list_problem_kinds())
+        calibrate_station(station, create_images(19, seed=3))
+        line.wait_until(lambda: "station_lacks_image_limits" not in line.list_problem_kinds())
 
 
 def test_a_calibration_on_unscaled_12_bit_values_is_refused(station):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
@@ -26,7 +27,7 @@ from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.verdicts import VerdictFilter
 from refbank.server.logs import configure_logging
-from refbank.station.audit.explanation import Explanation, explain_verdict
+from refbank.station.audit.explanation import CoveringPart, Explanation, explain_verdict
 from refbank.station.audit.listing import read_page
 from refbank.station.audit.records import VerdictRecord, validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
@@ -202,6 +203,26 @@ def _print_explanation(explanation: Explanation) -> None:
         fields["Row's origin"] = f"unknown: {explanation.trace_error}"
     print(format_value(explanation.summary))
     print_fields(fields)
+    if record.outcome == "pass":
+        _print_covering_parts(explanation)
+
+
+def _print_covering_parts(explanation: Explanation) -> None:
+    def get_origin(name: str) -> Callable[[CoveringPart], object]:
+        return lambda part: getattr(part.contribution.origin, name, None)
+
+    print("\nAn approved defect can cover other patches than the worst one.")
+    if explanation.covering_parts:
+        print("These parts cover the most unusual ones; look at each image before you withdraw it:")
+        columns: dict[str, Callable[[CoveringPart], object]] = {
+            "Part": get_origin("part_id"),
+            "Station": lambda part: part.contribution.receipt.station_id,
+            "Batch": get_origin("batch_id"),
+            "Rows": lambda part: " ".join(map(str, part.vector_ids)),
+            "Image": get_origin("image_url"),
+        }
+        print_records(columns, explanation.covering_parts)
+    print("For the row of any patch, run `refbank score --json` on the part.")
 
 
 @application.command("explain")
@@ -217,7 +238,7 @@ def explain_part(
     limit: Annotated[int, typer.Option(min=1, help="Most verdicts to show, newest first.")] = 10,
     as_json: JsonOption = False,
 ) -> None:
-    """Show why a part passed or failed, and who contributed the row that decided it.
+    """Show why a part passed or failed, and who contributed the rows that decided it.
 
     The station may be running.
     """

@@ -61,6 +61,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     part_type_id: Annotated[str, Meta(max_length=100)] | None = None
     needs_recalibration: bool = False
     has_young_bank: bool = False  # as its calibration parts show
+    lacks_image_limits: bool = False  # It takes images, but its calibration has no image sizes.
     has_shared_id: bool = False  # the ledger shows another PC's uploads under its ID
     scoring: Literal["local", "cluster"] | None = None  # the path that its parts take now
     scoring_reason: _Reason | None = None

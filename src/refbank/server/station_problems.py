@@ -196,6 +196,14 @@ def _find_reported_problems(
             "Approve more parts there; its threshold then recovers by itself, unless its "
             "calibration parts are copies of one image.",
         )
+    if received.report.lacks_image_limits:
+        yield Problem(
+            kind="station_lacks_image_limits",
+            subject=subject,
+            message=f"The calibration of station {received.station_id} on {part_type} has no image "
+            "sizes, since it is from a release before 0.7.0 or from arrays. So a frame that is cut "
+            "short, blurred or of another bit depth can pass. Calibrate it again on images.",
+        )
     yield from _find_defect_problems(part_type, received)
     yield from _find_sync_problems(part_type, received)
     if received.report.has_shift:
@@ -211,8 +219,9 @@ def _find_reported_problems(
         yield Problem(
             kind="station_unconfirmed_batches",
             subject=subject,
-            message=f"Station {received.station_id} keeps {count} approval batches of {part_type} "
-            f"that are unlike its calibration parts: {', '.join(map(str, batch_ids))}"
+            message=f"Station {received.station_id} has {count} approval batches of {part_type} "
+            "that are unlike its calibration parts, or repeat a withdrawn one: "
+            f"{', '.join(map(str, batch_ids))}"
             f"{', ...' * (count > len(batch_ids))}. Look at their images, then call confirm_batch "
             "or withdraw_batch for each.",
         )

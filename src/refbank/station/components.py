@@ -186,6 +186,7 @@ class Components:
                 calibrator=self.calibrator,
                 database=self.database,
                 floor=self._floor,
+                images=self.images,
                 known_defects=self.known_defects,
                 monitor=self.monitor,
                 outcomes=self.outcomes,

@@ -25,6 +25,7 @@ from refbank.station.contributions.untracked_contributions import is_id_shared
 from refbank.station.contributions.withdrawals import list_withdrawn_batches
 from refbank.station.database import Database
 from refbank.station.floor import VersionFloor
+from refbank.station.image_input import ImageInput
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
@@ -49,6 +50,7 @@ class StateReader:
     calibrator: Calibrator
     database: Database
     floor: VersionFloor
+    images: ImageInput
     known_defects: KnownDefects
     monitor: PartMonitor
     outcomes: OutcomeWindow
@@ -93,6 +95,7 @@ class StateReader:
             version=None if floor is None else floor[0],
             needs_recalibration=self._needs_recalibration(),
             has_young_bank=bool(threshold and threshold.calibration.has_young_bank),
+            lacks_image_limits=self.images.is_used and self.monitor.lacks_image_limits,
             has_shared_id=self.has_foreign_uploads(),
             scoring=choice.paths[0],
             scoring_reason=truncate_reason(choice.reason),

@@ -578,7 +578,7 @@ class Station:
         memory, no part waits over 50 ms for that, and `get_state().audit_error` gives the cause.
         """
         components = self._components
-        valid_part_id = None
+        valid_part_id, part = None, None
         try:
             self._check_open()
             valid_part_id = validate_part_id(part_id)
@@ -603,7 +603,7 @@ class Station:
             components.reports.request_report()
         cluster_id = get_cluster_id(components.binding.identity)
         components.audit.add_record(
-            create_record(verdict, valid_part_id, self._clock(), cluster_id)
+            create_record(verdict, valid_part_id, self._clock(), cluster_id, part)
         )
         return verdict
 

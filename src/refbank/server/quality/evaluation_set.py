@@ -161,8 +161,14 @@ class EvaluationSets:
             self._scoring, archive, manifest, retry_seconds=_LOAD_TIMEOUT_SECONDS
         )
         scores = await scorer.score_parts([blob for _, blob in parts])
+        good_parts = {part.part_id: blob for part, blob in parts if part.label == "good"}
+        equal_rows = await scorer.find_equal_rows(list(good_parts.values()))
         return create_report(
-            manifest, [part for part, _ in parts], [scores[blob] for _, blob in parts], query
+            manifest,
+            [part for part, _ in parts],
+            [scores[blob] for _, blob in parts],
+            dict(zip(good_parts, equal_rows, strict=True)),
+            query,
         )
 
     async def evaluate_version(self, archive: Archive, query: EvaluationQuery) -> EvaluationReport:

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import math
-from collections import defaultdict
-from collections.abc import Sequence
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
 import numpy as np
@@ -21,6 +21,8 @@ from refbank.protocol.evaluation import (
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.outlier_rule import find_high_scores
 from refbank.protocol.records import StoredPart
+
+_NAMED_PART_COUNT = 3
 
 
 def compute_threshold(good_scores: Sequence[float], false_reject_rate: float) -> float:
@@ -68,7 +70,25 @@ def _list_class_recalls(defective: Sequence[PartResult]) -> list[ClassRecall]:
     ]
 
 
-def _list_notes(good_scores: Sequence[float], target_rate: float | None) -> list[str]:
+def _list_approved_parts(
+    results: Sequence[PartResult], equal_rows: Mapping[str, set[int]]
+) -> list[str]:
+    """A full bank keeps only some patches of an approved part, so that its score is not 0.
+
+    A row that equals a patch of several parts is a constant background, and does not count.
+    """
+    part_counts = Counter(vector_id for rows in equal_rows.values() for vector_id in rows)
+    return [
+        part.part_id
+        for part in results
+        if part.label == "good"
+        and (part.score == 0 or any(part_counts[key] == 1 for key in equal_rows[part.part_id]))
+    ]
+
+
+def _list_notes(
+    good_scores: Sequence[float], target_rate: float | None, approved_ids: Sequence[str]
+) -> list[str]:
     notes = []
     if target_rate is not None:
         required_count = math.ceil(1 / Fraction(str(target_rate))) - 1
@@ -83,18 +103,23 @@ def _list_notes(good_scores: Sequence[float], target_rate: float | None) -> list
                 f"{outlier_count} good parts score far above the others, so the threshold sets "
                 "them aside, as a station does; check the labels of the false rejects"
             )
-    if zero_count := good_scores.count(0.0):
+    if approved_ids:
         notes.append(
-            f"{zero_count} good parts score 0, so they are in the bank and the figures are too "
-            "optimistic; remove approved parts from the set"
+            f"{len(approved_ids)} good parts are in the bank, wholly or in part, so the figures "
+            "are too optimistic; remove approved parts from the set, such as "
+            f"{', '.join(approved_ids[:_NAMED_PART_COUNT])}"
         )
     return notes
 
 
 def create_report(
-    manifest: Manifest, parts: Sequence[StoredPart], scores: Sequence[float], query: EvaluationQuery
+    manifest: Manifest,
+    parts: Sequence[StoredPart],
+    scores: Sequence[float],
+    equal_rows: Mapping[str, set[int]],
+    query: EvaluationQuery,
 ) -> EvaluationReport:
-    """`parts` have passed `check_evaluation_set`."""
+    """`parts` have passed `check_evaluation_set`. `equal_rows` is by a good part's ID."""
     pairs = list(zip(parts, scores, strict=True))
     good_scores = [score for part, score in pairs if part.label == "good"]
     threshold, target_rate = query.threshold, None
@@ -132,7 +157,7 @@ def create_report(
         missed_part_ids=missed_ids,
         false_reject_part_ids=rejected_ids,
         parts=results,
-        notes=_list_notes(good_scores, target_rate),
+        notes=_list_notes(good_scores, target_rate, _list_approved_parts(results, equal_rows)),
     )
 
 

@@ -25,6 +25,7 @@ _OPTIONS = CallOptions(
 _REQUEST_PATCH_COUNT = 4096
 _CONCURRENT_REQUEST_COUNT = 4
 _CACHED_VERSION_COUNT = 6
+_SAMPLE_PATCH_COUNT = 64
 # By version digest and blob. An interrupted call continues, and a candidate's scores are there
 # once it has become `stable`.
 _PART_SCORES = WeakKeyDictionary[Archive, dict[str, dict[str, float]]]()
@@ -113,6 +114,19 @@ class VersionScorer:
 
         await _run_concurrently(score_part, len(missing))
         return {blob: scores[blob] for blob in blobs}
+
+    async def find_equal_rows(self, blobs: Sequence[str]) -> list[set[int]]:
+        """Return for each part the bank rows that equal one of an even sample of its patches."""
+        vector_ids: list[set[int]] = [set() for _ in blobs]
+
+        async def score_sample(index: int) -> None:
+            (patches,) = await read_patches(self._archive, [blobs[index]])
+            step = -(-len(patches) // _SAMPLE_PATCH_COUNT)
+            result = await self._score_patches(np.ascontiguousarray(patches[::step]), None)
+            vector_ids[index].update(result.vector_ids[result.distances == 0].tolist())
+
+        await _run_concurrently(score_sample, len(blobs))
+        return vector_ids
 
 
 async def _run_concurrently(function: Callable[[int], Awaitable[None]], count: int) -> None:

@@ -1,4 +1,4 @@
-"""Joins a stored verdict with the origin of the bank row that decided it."""
+"""Joins a stored verdict with the origin of the bank rows that decided it."""
 
 from __future__ import annotations
 
@@ -12,11 +12,19 @@ from refbank.station.audit.records import VerdictRecord
 _TIMEOUT_SECONDS = 10.0
 
 
+class CoveringPart(msgspec.Struct, frozen=True, kw_only=True):
+    """An approved part whose rows are nearest to unusual patches. An upload may name no part."""
+
+    vector_ids: tuple[int, ...]
+    contribution: ContributionRecord  # with the origin of the first of those rows
+
+
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     verdict: VerdictRecord
     summary: str
     contribution: ContributionRecord | None = None  # that holds the nearest row
     trace_error: str | None = None  # why `contribution` is unknown
+    covering_parts: tuple[CoveringPart, ...] = ()  # of a pass; the one with the most rows first
 
 
 def summarize_verdict(record: VerdictRecord) -> str:
@@ -52,6 +60,18 @@ def _check_history(client: Client, part_type: str, record: VerdictRecord) -> Non
         ) from error
 
 
+def _group_by_part(traces: dict[int, ContributionRecord]) -> tuple[CoveringPart, ...]:
+    groups: dict[tuple[str, object], list[int]] = {}
+    for vector_id, trace in traces.items():
+        origin, receipt = trace.origin, trace.receipt
+        key = (origin.batch_id, origin.approved_at) if origin else receipt.contribution_id
+        groups.setdefault((receipt.station_id, key), []).append(vector_id)
+    return tuple(
+        CoveringPart(vector_ids=tuple(ids), contribution=traces[ids[0]])
+        for ids in sorted(groups.values(), key=len, reverse=True)
+    )
+
+
 def explain_verdict(client: Client | None, part_type: str, record: VerdictRecord) -> Explanation:
     """Without a reachable cluster, the explanation lacks the row's origin and says why."""
     explanation = Explanation(verdict=record, summary=summarize_verdict(record))
@@ -61,9 +81,16 @@ def explain_verdict(client: Client | None, part_type: str, record: VerdictRecord
         if client is None:
             raise NotFoundError("no client configuration was given")
         _check_history(client, part_type, record)
-        contribution = client.trace_vector(
-            part_type, record.nearest_vector_id, from_quorum=False, timeout_seconds=_TIMEOUT_SECONDS
-        )
+        traces = {
+            vector_id: client.trace_vector(
+                part_type, vector_id, from_quorum=False, timeout_seconds=_TIMEOUT_SECONDS
+            )
+            for vector_id in {record.nearest_vector_id, *record.covering_vector_ids}
+        }
     except RefbankError as error:
         return msgspec.structs.replace(explanation, trace_error=str(error))
-    return msgspec.structs.replace(explanation, contribution=contribution)
+    return msgspec.structs.replace(
+        explanation,
+        contribution=traces[record.nearest_vector_id],
+        covering_parts=_group_by_part({key: traces[key] for key in record.covering_vector_ids}),
+    )

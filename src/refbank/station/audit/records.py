@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.origins import MAX_PART_ID_LENGTH
@@ -13,6 +14,7 @@ from refbank.station.replica.status import ScoringPath
 from refbank.station.results import Verdict
 
 _MAX_REASON_LENGTH = 1000
+_UNUSUAL_PATCH_COUNT = 4  # by each of two measures; see journal/bugs/explain-names-good-part.md
 
 
 class VerdictRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -33,6 +35,9 @@ class VerdictRecord(msgspec.Struct, frozen=True, kw_only=True):
     worst_patch_index: int | None = None  # row-major; its distance is `score`
     nearest_vector_id: int | None = None  # the bank row that is nearest to that patch
     cluster_id: str | None = None  # that numbered `version`
+    # Of a pass: the nearest rows of its most unusual patches, as far as the search has named them.
+    # Empty before release 0.7.0.
+    covering_vector_ids: tuple[int, ...] = ()
 
 
 def validate_part_id(part_id: object) -> str | None:
@@ -45,8 +50,26 @@ def validate_part_id(part_id: object) -> str | None:
     return None if part_id is None else str(part_id)
 
 
+def _select_covering_rows(verdict: Verdict, part: NDArray[Any] | None) -> tuple[int, ...]:
+    """A defect that an approved one covers is often not the worst patch, but unlike the others."""
+    distances, vector_ids = verdict.distances, verdict.vector_ids
+    if verdict.outcome != "pass" or part is None or distances is None or vector_ids is None:
+        return ()
+    if len(known := np.flatnonzero(~np.isnan(distances))) == 0:
+        return ()
+    rows = np.asarray(part, np.float32).reshape(len(distances), -1)
+    # The squared distances from the mean, less a constant. One large BLAS call would use threads.
+    deviations = np.vecdot(rows, rows) - np.vecdot(rows, np.einsum("ij->j", rows) * (2 / len(rows)))
+    orders = [np.argsort(-key[known])[:_UNUSUAL_PATCH_COUNT] for key in (deviations, distances)]
+    return tuple(dict.fromkeys(vector_ids[known[np.concatenate(orders)]].tolist()))
+
+
 def create_record(
-    verdict: Verdict, part_id: str | None, inspected_at: float, cluster_id: str | None
+    verdict: Verdict,
+    part_id: str | None,
+    inspected_at: float,
+    cluster_id: str | None,
+    part: NDArray[Any] | None = None,
 ) -> VerdictRecord:
     distances, index, vector_id = verdict.distances, None, None
     if distances is not None and verdict.vector_ids is not None and verdict.score is not None:
@@ -73,4 +96,5 @@ def create_record(
         worst_patch_index=index,
         nearest_vector_id=vector_id,
         cluster_id=cluster_id,
+        covering_vector_ids=_select_covering_rows(verdict, part),
     )

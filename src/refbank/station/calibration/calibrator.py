@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import dataclasses
+import itertools
 import logging
 import math
 import threading
@@ -163,6 +164,8 @@ class Calibrator:
         self._requested, self._stopping = threading.Event(), threading.Event()
         self._has_calibrated = threading.Event()  # since the station was opened
         self._version_checked_at = time.monotonic()
+        # Calls are numbered as they start. The second is that of the newest one that has succeeded.
+        self._call_numbers, self._stored_call_number = itertools.count(1), 0
         self.parts: HeldOutParts | None = None
         self.threshold: Threshold | None = None
         if stored := read_stored_calibration(directory):
@@ -266,8 +269,13 @@ class Calibrator:
         dimension: int,
         min_patch_count: int | None,
         options: CalibrationOptions | Calibration,
+        may_replace: bool = True,
     ) -> Iterator[HeldOutParts]:
-        """Yield new parts under the lock. Only a stored calibration keeps their file."""
+        """Yield new parts under the lock. Only a stored calibration keeps their file.
+
+        Without `may_replace`, the call yields to every other one, whichever has started first.
+        """
+        call_number = next(self._call_numbers) if may_replace else 0
 
         def iterate_parts() -> Iterator[MeasuredPart]:
             for part in normal_parts:
@@ -282,9 +290,17 @@ class Calibrator:
             file = write_parts(output, iterate_parts(), dimension, min_patch_count)
             stack.enter_context(self._lock)
             check_not_stopping(self._stopping)
+            if not may_replace:
+                self.check_uncalibrated()
+            if call_number < self._stored_call_number:  # Its caller may have given up long ago.
+                raise ConflictError(
+                    "a calibration that started after this one has been stored, and stays; repeat "
+                    "this call to replace it"
+                )
             stack.callback(self._delete_unused_files)
             output.commit(self._directory / file.name)
             yield HeldOutParts(self._directory, file, rate, excludes, imported)
+            self._stored_call_number = call_number
 
     def calibrate_threshold(
         self,
@@ -335,9 +351,7 @@ class Calibrator:
             cluster_bank, timeout_seconds=_OLD_VERSION_TIMEOUT_FACTOR * seconds
         )
         previous = cap_calibration(imported, None, self._max_increase)
-        with self._create_parts(normal_parts, dimension, None, imported) as parts:
-            if not may_replace:  # One may have ended during the wait for the lock.
-                self.check_uncalibrated()
+        with self._create_parts(normal_parts, dimension, None, imported, may_replace) as parts:
             probe = bank.score_background_patches(np.zeros((1, dimension), np.float32))
             for version in list_versions_before_removals(bank, imported.version, probe.version):
                 # An empty bank, or a number that a restore has skipped.

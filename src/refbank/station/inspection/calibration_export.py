@@ -29,7 +29,7 @@ from refbank.vectors import Vectors
 
 EXPORT_FORMAT_VERSION = 1
 _HEADER_NAME, _PARTS_NAME = "calibration.json", "parts.f32"
-_MAX_HEADER_BYTES = 2**24
+_MAX_HEADER_BYTES = 2**26  # 200 known defects of 4,096 dimensions take 36 MB.
 
 
 class ExportHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -114,7 +114,13 @@ def _write_export(
             parts=parts,
             defects=defects,
         )
-        archive.writestr(_HEADER_NAME, msgspec.json.encode(header))
+        if len(encoded := msgspec.json.encode(header)) > _MAX_HEADER_BYTES:
+            raise InvalidInputError(
+                f"the description of {len(parts.patch_counts)} calibration parts and "
+                f"{len(defects)} known defects has {len(encoded)} bytes; an import reads at most "
+                f"{_MAX_HEADER_BYTES}"
+            )
+        archive.writestr(_HEADER_NAME, encoded)
     return calibration
 
 

@@ -432,7 +432,9 @@ async def test_one_endpoint_ends_a_replica_only_with_a_later_signed_identity(
     assert isinstance(outcome, Exception) != has_own_node
 
 
-@pytest.mark.parametrize("node_index", [0, 3], ids=["storage node", "scoring-only node"])
+@pytest.mark.parametrize(
+    "node_index", [STORAGE_INDEX, PLANT_INDEX], ids=["storage node", "scoring-only node"]
+)
 async def test_a_live_cluster_replaces_one_that_was_created_under_a_fast_clock(
     shared_cluster, published_bank, tmp_path, node_index
 ):

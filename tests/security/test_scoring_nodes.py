@@ -453,3 +453,17 @@ async def test_a_live_cluster_replaces_one_that_was_created_under_a_fast_clock(
         source, outcome = client.create_version_source("published", BlobStore(tmp_path)), None
         while type(outcome) is not errors.ForeignClusterError:
             (outcome,) = await asyncio.gather(source.wait_for_head(None, 0), return_exceptions=True)
+
+
+async def test_a_storage_node_with_a_quorum_ends_a_replica_while_other_endpoints_are_silent(
+    shared_cluster, admin_client, empty_part_type, tmp_path
+):
+    token = admin_client.create_credential("station", "s1", may_replicate=True).token
+    admin_client.retire_part_type(empty_part_type)
+    async with test_utils.TestServer(web.Application()) as stopped_server:
+        urls = [shared_cluster.endpoints[STORAGE_INDEX], str(stopped_server.make_url(""))]
+    async with AsyncClient(urls, token) as client, asyncio.timeout(180):
+        source, outcome = client.create_version_source(empty_part_type, BlobStore(tmp_path)), None
+        while not isinstance(outcome, errors.NotFoundError):
+            (outcome,) = await asyncio.gather(source.wait_for_head(None, 0), return_exceptions=True)
+    assert "retired" in str(outcome)

@@ -265,8 +265,9 @@ class ClusterVersionSource:
         one timeout and not one for each node. A refusal or another cluster's answer makes a station
         stop using its replica, so it counts only from a majority of the endpoints: a plant's node
         may be outdated or untrusted. A minority's ForeignClusterError is a NodeUnreachableError.
-        Without a recently confirmed answer, one proof of a replacing cluster is enough,
-        and a newer head that fails verification is an error.
+        Without a recently confirmed answer, the refusal of one storage node with a quorum is
+        enough, and so is one proof of a replacing cluster; and a newer head that fails verification
+        is an error.
         """
         answers: list[_Answer] = []
         errors: list[RefbankError] = [NodeUnreachableError("no node answered")]
@@ -302,6 +303,11 @@ class ClusterVersionSource:
                 task.cancel()
         if any(answer.age_seconds < _STALE_SECONDS for answer in answers):
             errors, foreign_errors = [], {}
+        else:
+            for url in filter(
+                self._connection.is_authoritative, refusals.keys() - foreign_errors.keys()
+            ):
+                raise refusals[url]
         for url, failure in foreign_errors.items():
             if await self._proves_replacement(url, failure):
                 raise ForeignClusterError(str(failure))

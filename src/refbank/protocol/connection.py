@@ -104,6 +104,10 @@ class Connection:
         self._holder_urls: dict[str, str] = {}  # of unfinished uploads, by upload ID
         self.part_type_ids: dict[str, str] = {}  # of reused names, as last seen
 
+    def is_authoritative(self, url: str) -> bool:
+        """Return whether the last response of `url` came from a storage node with a quorum."""
+        return self._trust.is_storage_node(url) and url not in self.transport.no_quorum_urls
+
     def create_unguarded_transport(self) -> Transport:
         """Return one that also accepts another cluster's responses. The caller closes it."""
         return Transport(self._create_authorization, self.transport.ca_certificate)

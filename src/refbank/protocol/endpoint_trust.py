@@ -73,6 +73,11 @@ class EndpointTrust:
         """A scoring-only node may be outdated or compromised, so its refusal is only a failure."""
         return url in self.trusted_urls or url not in self._scoring_urls
 
+    def is_storage_node(self, url: str) -> bool:
+        """Return whether the token or a signed list shows that `url` is no scoring-only node."""
+        is_known = bool(self._claims.storage_url_digests) and url not in self._scoring_urls
+        return is_known and url in self.trusted_urls
+
     def needs_list(self, now: float) -> bool:
         return bool(self._unnamed_urls) and (now >= self._list_due_at or not self.trusted_urls)
 

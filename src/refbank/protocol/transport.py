@@ -271,6 +271,7 @@ class Transport:
         With `is_node`, a refusal of this transport's own token is a NodeUnreachableError.
         """
         self._is_node, self.no_quorum_reported_at = is_node, -math.inf
+        self.no_quorum_urls: set[str] = set()  # of the nodes whose last response said so
         self._guard, self._public_key = guard, public_key
         self.unconfirmed_identity: ClusterIdentity | None = None  # withheld from `guard`
         self._token, self.ca_certificate = token, ca_certificate
@@ -303,6 +304,9 @@ class Transport:
             await _check_responder(url, response)
         elif NO_QUORUM_HEADER in response.headers:
             self.no_quorum_reported_at = time.monotonic()
+            self.no_quorum_urls.add(url)
+        else:
+            self.no_quorum_urls.discard(url)
         key, header = self._public_key, response.headers.get(CLUSTER_HEADER, "")
         is_refused = response.status == errors.AuthenticationError.http_status
         is_first = not self._is_node and self._guard is not None and not self._guard.cluster_id

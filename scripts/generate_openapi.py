@@ -31,9 +31,11 @@ from refbank.protocol import (
     withdrawals,
 )
 from refbank.protocol.call_options import MAX_LIVE_PATCH_COUNT, PRIORITY_HEADER, TIMEOUT_HEADER
+from refbank.protocol.copy_waits import CopyWait, HolderNode, WaiverRequest
 from refbank.protocol.endpoint_trust import ScoringUrlQuery, ScoringUrls
 from refbank.protocol.enrollment import Enrollment
 from refbank.protocol.heads import HeadCheck, SignedHead
+from refbank.protocol.holder_lists import HolderReply, HolderUpdate
 from refbank.protocol.identity import Ancestor, ClusterIdentity, IdentityProof, IdentityProofQuery
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
@@ -54,6 +56,7 @@ from refbank.protocol.scores import (
 )
 from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQuery, SignedRemovals
 from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.protocol.version_gaps import VersionGap
 from refbank.server.api import (
     administration,
     contributions,
@@ -681,9 +684,37 @@ OPERATIONS = {
         channels.ChannelState,
     ),
     "resume_promotions": Operation(
-        "End a suspension of stable, given the protection_revision of a repeated backup.",
+        "Let a suspension of stable end with the wait for copies, given the protection_revision "
+        "of a repeated backup. With null, only count the holders of copies.",
         channels.Channel,
-        int,
+        int | None,
+    ),
+    "list_holder_nodes": Operation(
+        "List the scoring-only nodes for a backup, or null if the cluster lists no holders yet.",
+        list[HolderNode] | None,
+    ),
+    "set_awaited_nodes": Operation(
+        "Name a backup's scoring-only nodes, or with null the cluster's. Waits for copies can end "
+        "from then on.",
+        list[HolderNode],
+        list[HolderNode] | None,
+    ),
+    "list_copy_waits": Operation(
+        "List the holders that each part type awaits after a restore or a recovery.",
+        dict[str, CopyWait],
+    ),
+    "waive_copies": Operation(
+        "Let parts pass without the awaited holders' copies, and return those holders.",
+        CopyWait | None,
+        WaiverRequest,
+    ),
+    "update_holder": Operation(
+        "List a station as a holder that has presented its copies, and get the signed list.",
+        HolderReply,
+        HolderUpdate,
+    ),
+    "list_version_gaps": Operation(
+        "List the periods of which a restore or a recovery may have lost uploads.", list[VersionGap]
     ),
 }
 

@@ -12,13 +12,18 @@ HEAD = Head(
 PROTECTED = ChannelState(stable=HEAD.pointer, gate_revision=3)
 
 
-def present_head(state, *, revision):
-    return suspensions.apply_presented_revision(state, HEAD, revision)
+def recover_state(state, *, has_backup, is_complete=False):
+    return suspensions.recover_state(state, HEAD, is_complete=is_complete, has_backup=has_backup)
+
+
+def present_head(state, *, revision, awaits_copies=False):
+    state = suspensions.apply_presented_revision(state, HEAD, revision)
+    return suspensions.apply_repeated_revision(state, None, awaits_copies=awaits_copies)
 
 
 def test_a_manual_policy_needs_no_suspension():
     state = ChannelState(policy="manual", stable=HEAD.pointer, policy_revision=1)
-    state = suspensions.recover_state(state, HEAD, has_backup=False)
+    state = recover_state(state, has_backup=False)
     assert present_head(state, revision=5).suspension is None
 
 
@@ -29,21 +34,21 @@ def test_a_manual_policy_needs_no_suspension():
         (ChannelState(), False, 1, False),
         (ChannelState(), True, 0, False),
         (PROTECTED, False, 3, False),
-        (suspensions.recover_state(ChannelState(), HEAD, has_backup=False), False, 0, True),
-        (suspensions.recover_state(PROTECTED, HEAD, has_backup=False), False, 0, False),
+        (recover_state(ChannelState(), has_backup=False), False, 0, True),
+        (recover_state(PROTECTED, has_backup=False), False, 0, False),
     ],
 )
 def test_a_station_ends_a_suspension_only_without_a_backup_and_a_protection(
     state, has_backup, revision, is_resumed
 ):
-    state = suspensions.recover_state(state, HEAD, has_backup=has_backup)
+    state = recover_state(state, has_backup=has_backup)
     assert (state.stable, state.suspension.first_version) == (HEAD.pointer, 1000)
     assert (present_head(state, revision=revision).suspension is None) == is_resumed
 
 
 @pytest.mark.parametrize("revisions", [(0, 2), (2, 0), (2, 1, 0)])
 def test_a_lost_protection_prevails_in_any_order(revisions):
-    state = suspensions.recover_state(ChannelState(), HEAD, has_backup=False)
+    state = recover_state(ChannelState(), has_backup=False)
     for revision in revisions:
         state = present_head(state, revision=revision)
     assert state.suspension == Suspension(first_version=1000, lost_revision=2)
@@ -63,3 +68,13 @@ def test_a_backup_ends_a_suspension_only_if_no_station_knows_more():
 def test_a_suspension_outlasts_the_next_restore():
     state = present_head(ChannelState(), revision=2)
     assert suspensions.begin_epoch(state, HEAD, is_suspended=False).suspension == state.suspension
+
+
+def test_a_suspension_outlasts_the_wait_for_copies_and_a_complete_recovery():
+    state = recover_state(ChannelState(), has_backup=False)
+    state = present_head(state, revision=0, awaits_copies=True)
+    assert suspensions.apply_repeated_revision(state, 9, awaits_copies=True).suspension is not None
+    assert recover_state(state, has_backup=False, is_complete=True) == state
+    assert suspensions.apply_repeated_revision(state, None).suspension is None
+    state = present_head(state, revision=2, awaits_copies=True)
+    assert suspensions.apply_repeated_revision(state, None).suspension is not None

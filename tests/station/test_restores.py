@@ -526,6 +526,7 @@ def test_an_old_disk_keeps_the_removals_of_a_part_type_newer_than_the_backup(
     line.retract_contribution(*clusters.sync_station("s2", defect))
     clusters.restore_backup("backup", has_old_disk=True)
     line.create_part_type()
+    line.client.waive_copies(line.part_type)  # Its first version waits for both stations.
     for station_id in ("s1", "s2"):
         clusters.sync_station(station_id)
     assert line.compute_distances(healthy).max() == 0

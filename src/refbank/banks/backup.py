@@ -17,6 +17,7 @@ from refbank.banks.store import (
 from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.channels import ChannelState, VersionPointer
+from refbank.protocol.copy_waits import HolderNode
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
@@ -73,6 +74,8 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     # Their part types have tombstones. The blobs stay, so that a mistaken deletion can be undone.
     deleted_entries: tuple[BackupEntry, ...] = ()
     records: tuple[LedgerRecord, ...] = ()  # the cluster's own
+    # Its scoring-only nodes. None if it did not list the holders of copies, as up to release 0.6.0.
+    holder_nodes: tuple[HolderNode, ...] | None = None
 
     def list_lineage(self) -> tuple[Ancestor, ...]:
         """Return the ancestors of a cluster that restores this backup."""

@@ -268,6 +268,12 @@ class History:
     ) -> list[VersionDigests]:
         return _decode_versions(self._select_versions(after_version, max_version))
 
+    def list_version_gaps(self, max_version: int) -> list[tuple[int, int]]:
+        """Return each pair of successive versions whose numbers are not. The chain starts at 0."""
+        versions = np.append(0, self._select_versions(0, max_version)["version"].astype(np.int64))
+        indices = np.flatnonzero(np.diff(versions) > 1)
+        return [(int(versions[index]), int(versions[index + 1])) for index in indices]
+
     def get_head(self) -> tuple[int, str] | None:
         return self._head
 

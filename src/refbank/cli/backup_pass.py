@@ -51,6 +51,7 @@ from refbank.failpoints import trigger_failpoint
 from refbank.protocol.backups import BackupConfirmation, StorePosition, format_head_digests
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.config_files import ClientConfig, read_config_file
+from refbank.protocol.copy_waits import HolderNode
 from refbank.protocol.identity import (
     ClusterIdentity,
     classify_cluster,
@@ -165,6 +166,12 @@ def _list_cluster_records(client: Client) -> list[LedgerRecord]:
     with contextlib.suppress(NotFoundError):  # A node of release 0.5.0 has no such endpoint.
         return client.list_cluster_records()
     return []
+
+
+def _list_holder_nodes(client: Client) -> tuple[HolderNode, ...] | None:
+    with contextlib.suppress(NotFoundError):  # A node of release 0.6.0 has no such endpoint.
+        return client.list_holder_nodes()
+    return None
 
 
 def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
@@ -441,6 +448,7 @@ class BackupPass:
             authority_digest=read_authority_digest(self.config),
             cluster=identity,
             receipt_keys=tuple(client.list_receipt_keys()),
+            holder_nodes=_list_holder_nodes(client),
             tombstones=tombstones,
             records=tuple(
                 unite_records([*(stored.records if stored else ()), *_list_cluster_records(client)])

@@ -10,6 +10,7 @@ from typing import Annotated
 
 import typer
 
+from refbank.cli import copy_waits
 from refbank.cli import members as member_commands
 from refbank.cli import secret as secret_commands
 from refbank.cli.options import DEFAULT_CONFIG, DEFAULT_DIRECTORY, DirectoryOption, JsonOption
@@ -38,6 +39,7 @@ DEFAULT_NODE_COUNT = 3
 application = typer.Typer()
 application.add_typer(member_commands.application)
 application.add_typer(secret_commands.application)
+application.add_typer(copy_waits.application)
 
 TlsOption = Annotated[bool, typer.Option("--tls", help="Use HTTPS on loopback too.")]
 

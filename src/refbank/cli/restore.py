@@ -42,6 +42,7 @@ from refbank.cli.backup_pass import (
 )
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import format_time
+from refbank.cli.restore_completion import finish_restore
 from refbank.cli.restore_uploads import upload_record_blobs, upload_version
 from refbank.client.restore import RestoreClient, open_restore_client
 from refbank.client.sync_client import Client
@@ -310,19 +311,6 @@ class _Restore:
         return entries, deletion_steps + creation_steps
 
 
-async def _resume_promotions(
-    config: ClientConfig, part_types: Sequence[PartType], entries: Sequence[BackupEntry]
-) -> list[str]:
-    """Return the names of the part types of which a source shows later decisions."""
-    revisions = {e.part_type.name: e.channel.protection_revision for e in entries}
-    async with open_restore_client(config) as restore:
-        channels = [
-            await restore.resume_promotions(item.name, revisions.get(item.name, 0))
-            for item in part_types
-        ]
-    return [channel.part_type for channel in channels if channel.is_suspended]
-
-
 def _print_loss_warning(directory: Directory, stored: BackupIndex, index: BackupIndex) -> None:
     current_ids = {entry.part_type.part_type_id for entry in stored.entries}
     undeleted = [e for e in index.entries if e.part_type.part_type_id not in current_ids]
@@ -413,14 +401,7 @@ def run_restore_command(
             published = tuple(_wait_until_republished(client, entry) for entry in entries)
             print_index(replace(index, entries=published), as_json)
             _print_loss_warning(directory, stored, index)
-        part_types = client.list_part_types(from_quorum=True)
-        names = run_coroutine(_resume_promotions(settings, part_types, entries))
-        steps += (
-            f"a station knows a later policy or protected defect of {name} than the backup has, so "
-            f"repeat it, and run `refbank channel policy {name} auto` or `manual`"
-            for name in names
-            if decisions_only
-        )
+        steps += finish_restore(client, settings, directory, index, decisions_only=decisions_only)
     if steps:
         raise ConflictError(f"the other decisions are restored; {'; '.join(steps)}")
     if decisions_only:

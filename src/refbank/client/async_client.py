@@ -13,6 +13,7 @@ import msgspec
 from refbank.client.calls.administration import AdministrationCalls
 from refbank.client.calls.audit import AuditCalls
 from refbank.client.calls.calibrations import CalibrationCalls
+from refbank.client.calls.copy_waits import CopyWaitCalls
 from refbank.client.calls.evaluation import EvaluationCalls
 from refbank.client.calls.extractors import ExtractorCalls
 from refbank.client.calls.orphans import OrphanCalls
@@ -47,6 +48,7 @@ class AsyncClient(
     ScoringCalls,
     VersionCalls,
     OrphanCalls,
+    CopyWaitCalls,
     AdministrationCalls,
 ):
     """A client for one event loop. Each call retries and fails over until its timeout."""

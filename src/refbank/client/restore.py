@@ -11,6 +11,7 @@ import msgspec
 from refbank.protocol.channels import Channel, ChannelState
 from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
+from refbank.protocol.copy_waits import HolderNode
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential, PartType, PartTypeRequest, Tombstone
@@ -58,6 +59,7 @@ class RestoreClient:
             "is_restored": 1,
             "restored_id": part_type.part_type_id,
             "awaits_head": int(awaits_head),
+            "awaits_copies": 1,
         }
         path = format_path(part_type.name)
         await self._request(
@@ -118,12 +120,17 @@ class RestoreClient:
         path = format_path(part_type, "restore", "channel")
         return await self._request("PUT", path, Channel, DEFAULT_TIMEOUT_SECONDS, message=channel)
 
-    async def resume_promotions(self, part_type: str, protection_revision: int) -> Channel:
-        """End a suspension, unless a station has presented a later `protection_revision`."""
+    async def set_awaited_nodes(self, nodes: Sequence[HolderNode] | None) -> None:
+        """Let the waits for copies end. None selects the cluster's own scoring-only nodes."""
+        path, chunks = "/v1/restore/awaited-nodes", [msgspec.json.encode(nodes)]
+        await self._request("PUT", path, list[HolderNode], DEFAULT_TIMEOUT_SECONDS, chunks=chunks)
+
+    async def resume_promotions(self, part_type: str, protection_revision: int | None) -> Channel:
+        """Let a suspension end with the wait for copies, unless a station presents a later
+        `protection_revision`. With None, only count the holders of copies."""
         path = format_path(part_type, "restore", "protection-revision")
-        return await self._request(
-            "PUT", path, Channel, DEFAULT_TIMEOUT_SECONDS, message=protection_revision
-        )
+        chunks = [msgspec.json.encode(protection_revision)]
+        return await self._request("PUT", path, Channel, DEFAULT_TIMEOUT_SECONDS, chunks=chunks)
 
 
 @contextlib.asynccontextmanager

@@ -28,6 +28,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.channels import ChannelState
+from refbank.protocol.copy_waits import CopyWait
 from refbank.protocol.identity import format_cluster, get_cluster_id
 from refbank.protocol.ledger import Contribution, Retraction, Withdrawal
 from refbank.protocol.messages import Member
@@ -36,7 +37,7 @@ from refbank.protocol.transport import Transport
 from refbank.server.archive.archives import Archives
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
-from refbank.server.channels.suspensions import begin_epoch, recover_state
+from refbank.server.channels.suspensions import recover_state
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
 from refbank.server.cluster.audit_records import Attribution, format_subject
@@ -44,6 +45,7 @@ from refbank.server.cluster.backups import encode_recovered_state
 from refbank.server.cluster.catalog import (
     CATALOG_FILE_NAME,
     FEATURE_LEVEL_0_6,
+    FEATURE_LEVEL_0_7,
     MIN_FEATURE_LEVEL,
     Catalog,
     CatalogUpdate,
@@ -53,6 +55,7 @@ from refbank.server.cluster.catalog import (
     extend_epoch_lineage,
 )
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.copy_wait_keys import encode_awaited_nodes, encode_wait_boundary
 from refbank.server.cluster.peers import (
     HEARTBEAT_INTERVAL_SECONDS,
     LIVENESS_TIMEOUT_SECONDS,
@@ -376,19 +379,29 @@ class _Recovery:
             {*tails.incomplete_part_types},
         )
         values = encode_recovered_state({**old_records, **(update.records if update else {})})
-        has_backup = bool(values)
+        has_backup, feature_level = bool(values), self._catalog.feature_level
         for name, state in tails.channels.items():
             if (head := self._catalog.heads.get(name)) is not None:
                 head = msgspec.structs.replace(head, next_version=epoch)
-            if name in incomplete_names and self._catalog.feature_level >= FEATURE_LEVEL_0_6:
-                state = recover_state(state, head, has_backup=has_backup)
-            else:
-                state = begin_epoch(state, head, is_suspended=False)
+            is_complete = name not in incomplete_names or feature_level < FEATURE_LEVEL_0_6
+            state = recover_state(state, head, is_complete=is_complete, has_backup=has_backup)
             if state.needs_empty_version:
                 values[keys.PENDING + name] = b"1"
             if state != ChannelState():
                 values[keys.CHANNELS + name] = msgspec.json.encode(state)
         return values
+
+    def _create_wait_values(
+        self, incomplete_names: Collection[str], lost_node_ids: Collection[str]
+    ) -> dict[str, bytes]:
+        """Let no part of `incomplete_names` pass until the holders have presented their copies."""
+        catalog, values = self._catalog, dict[str, bytes]()
+        if catalog.feature_level < FEATURE_LEVEL_0_7:
+            return {}
+        for name in filter(catalog.part_types.__contains__, incomplete_names):
+            values |= encode_wait_boundary(name, CopyWait())
+        nodes = (node for node in catalog.list_holder_nodes() if node.node_id not in lost_node_ids)
+        return values | encode_awaited_nodes(nodes)
 
     def _create_audit_values(
         self, epoch: int, lost_node_ids: Collection[str], reason: str | None
@@ -440,6 +453,7 @@ class _Recovery:
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
             **self._create_channel_values(epoch, tails, old_records),
+            **self._create_wait_values(tails.incomplete_part_types, lost_node_ids),
         }
         result = await self._store.build_store(epoch, values)
 

@@ -49,6 +49,7 @@ class HeadStatement(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     needs_confirmed_state: bool = False
     stable: VersionPointer | None = None  # None while that channel is the head
     protection_revision: int = 0  # as in ChannelState; 0 while `stable` moves with each commit
+    awaits_copies: bool = False  # No part may pass; see copy_waits.py.
 
     def get_pointer(self, channel: ChannelName) -> VersionPointer:
         return select_pointer(VersionPointer(self.version, self.digest), self.stable, channel)

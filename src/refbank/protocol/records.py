@@ -13,6 +13,7 @@ from collections.abc import Iterable, Mapping
 from typing import Annotated, Literal
 
 import msgspec
+from blake3 import blake3
 from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
@@ -126,7 +127,8 @@ class StoredHolder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     """A station that may hold copies of removals; see copy_waits.py."""
 
     station_id: str
-    presented_epoch_id: str | None = None  # in which it has last presented them
+    # In which it has last presented them, or empty. None if only a backup or a list has named it.
+    presented_epoch_id: str | None = None
 
 
 class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
@@ -155,6 +157,22 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
 
 def format_holder_key(station_id: str) -> str:
     return f"holder/{station_id}"
+
+
+def create_inferred_holder(station_id: str) -> LedgerRecord:
+    """Its `sequence` is 0, so it replaces no presentation and no waiver."""
+    key = format_holder_key(station_id)
+    return LedgerRecord(
+        record_id=blake3(key.encode()).hexdigest(16),
+        author=station_id,
+        created_at=0.0,
+        key=key,
+        value=StoredHolder(station_id=station_id),
+    )
+
+
+def list_holders(latest: Mapping[str, LedgerRecord]) -> list[StoredHolder]:
+    return [record.value for record in latest.values() if isinstance(record.value, StoredHolder)]
 
 
 def needs_release_0_7(record: LedgerRecord) -> bool:

@@ -86,6 +86,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     ] = ()
     sync: SyncStatus = SyncStatus()
     release: Annotated[str, Meta(max_length=64)] | None = None  # None up to release 0.5.0
+    lists_itself: bool = False  # as a holder of copies; the collector lists a station of 0.6.0
     site: _Name | None = None  # of its client
     tallies: TallyBatch | None = None  # Nodes keep them apart from the report.
 

@@ -24,6 +24,8 @@ from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME
 from refbank.server.archive.maintenance import MAINTENANCE_SECONDS, ArchiveMaintenance
 from refbank.server.archive.packer import PACKING_INTERVAL_SECONDS, Packer
 from refbank.server.channels.candidates import Candidates
+from refbank.server.channels.copy_waits import CopyWaits
+from refbank.server.channels.holders import Holders
 from refbank.server.channels.promoter import REVIEW_INTERVAL_SECONDS, Promoter
 from refbank.server.channels.promotions import Promotions
 from refbank.server.channels.protection_monitor import ProtectionMonitor
@@ -279,6 +281,10 @@ class Node:
         self.reporter.add_problem_source(self._promoter.list_problems)
         self._protection_monitor = ProtectionMonitor(self.coordinator, self.channels)
         self.reporter.add_problem_source(self._protection_monitor.list_problems)
+        self.copy_waits = CopyWaits(self.coordinator, self.archives, self.records, self.channels)
+        self.reporter.add_problem_source(self.copy_waits.list_problems)
+        self.holders = Holders(self.coordinator, self.archives, self.records, self.copy_waits)
+        self.station_reports.observe_report = self.holders.observe_report
         for pool in (self._workers, self.backlog.workers, self._compactor.workers):
             self.reporter.add_problem_source(functools.partial(pool.list_problems, config.node_id))
 
@@ -413,6 +419,7 @@ class Node:
                 run_periodically(self.backups.maintain_records, MAINTENANCE_INTERVAL_SECONDS),
                 run_periodically(self._compactor.compact_banks, 2.0),
                 run_periodically(self._promoter.follow_catalog, 60.0, changed),
+                run_periodically(self.copy_waits.follow_catalog, 60.0, changed),
                 run_periodically(self._promoter.review_lags, REVIEW_INTERVAL_SECONDS),
                 run_periodically(self._protection_monitor.start_reviews, 1.0),
                 run_periodically(self._workers.stop_idle_workers, 10.0),

@@ -163,6 +163,7 @@ class StationReports:
         data_directory: Path,
     ) -> None:
         self._counter = counter
+        self.observe_report: Callable[[str, str, StationReport], None] = lambda *_: None
         self._archives, self.replica_reports = archives, ReplicaReports(data_directory)
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._tables: dict[str, ReportTable] = {}
@@ -238,6 +239,7 @@ class StationReports:
             epoch, revision = self._get_last_removal(part_type)
             state = msgspec.structs.replace(state, epoch=epoch, removal_revision=revision)
         received = self.get_table(part_type).add_report(station_id, state, time.time())
+        self.observe_report(part_type, station_id, state)
         session = (self._catalog.part_types[part_type].part_type_id, station_id, report.session_id)
         sequence = self._counter.add_batch(session, get_site(station_id, report), report.tallies)
         return msgspec.structs.replace(received, confirmed_sequence=sequence)

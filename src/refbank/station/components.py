@@ -109,6 +109,8 @@ class Components:
                 directory, self.bank, self.binding, self._heads.observe_head_epoch
             )
             stack.callback(self.removals.close)
+            self._heads.present_unpublished_removals = self.removals.present_unpublished_removals
+            self._heads.holders.observe_head = self.removals.observe_head
             self.paths = self._open_paths(cluster_scorer)
             stack.callback(self.paths.close)
             self.bank = dataclasses.replace(self.bank, scorer=self.paths)

@@ -32,6 +32,7 @@ class EpochChecks:
     def __init__(self, stored_heads: Sequence[HeadStatement]) -> None:
         """A head stays stored until a later one's epoch is checked, so only the first counts."""
         self._checked = {get_head_epoch(head) for head in stored_heads[:1]}
+        self.newest = next(iter(self._checked), None)  # the last to be observed for the first time
         self.unchecked: dict[Epoch, float] = {}  # with the monotonic time of its first observation
         for head in stored_heads[1:]:
             self.observe_epoch(get_head_epoch(head))
@@ -41,7 +42,7 @@ class EpochChecks:
 
     def observe_epoch(self, epoch: Epoch) -> None:
         if not self.is_known(epoch):
-            self.unchecked = self.unchecked | {epoch: time.monotonic()}
+            self.unchecked, self.newest = self.unchecked | {epoch: time.monotonic()}, epoch
 
     def record_check(self, epochs: Collection[Epoch]) -> None:
         """`epochs` were observed before the check began."""

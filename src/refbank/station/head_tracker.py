@@ -12,17 +12,19 @@ import math
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.copy_waits import format_epoch_id
 from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.scores import ScoreResult
 from refbank.replication.removal_log import REMOVALS_DIRECTORY_NAME, RemovalLog
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.epoch_checks import Epoch, EpochChecks, get_head_epoch, identify_epoch
+from refbank.station.holder_list import HolderList
 from refbank.station.retraction_log import RetractionLog
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
@@ -33,7 +35,7 @@ _REMOVAL_POLL_SECONDS = 1.0  # while a new epoch is unchecked, or a lost removal
 _REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessary.
 # A plant's node that has kept its disk goes on naming a head that the storage nodes have lost.
 _CHECK_INTERVAL_SECONDS = 60.0
-_TIMEOUT_SECONDS = 2.0
+_TIMEOUT_SECONDS, _CLOSING_SECONDS = 2.0, 0.5
 _MAX_HEAD_COUNT = 16  # unchecked ones, while only a plant's node is reachable
 
 logger = logging.getLogger(__name__)
@@ -104,6 +106,9 @@ class HeadTracker:
         self.retractions = RetractionLog(directory, client, part_type, station_id)
         self._removals = RemovalLog(directory / REMOVALS_DIRECTORY_NAME)
         self._can_check_removals = True
+        self.holders = HolderList(directory, client, part_type, station_id)
+        # It takes a timeout in seconds.
+        self.present_unpublished_removals: Callable[[Epoch, float], None] = lambda *_: None
         self._path = directory / "signed-heads"
         # The newest is last. The others stay until the cluster has shown that it has them.
         self._heads = read_state_file(self._path, list[SignedHead]) or []
@@ -215,7 +220,9 @@ class HeadTracker:
 
     def _awaits_epoch_check(self, version: int) -> bool:
         """Return whether a restore or a recovery may have lost a known removal, or `version`."""
-        own = self.retractions
+        own, newest = self.retractions, self._epochs.newest
+        if newest is not None and self.holders.needs_presentation(format_epoch_id(*newest)):
+            return True
         return bool(self._epochs.unchecked) and (
             bool(own.digests or own.withdrawals or self._removals.has_pages)
             or any(read_statement(head).retracted_version for head in self._heads)
@@ -295,7 +302,7 @@ class HeadTracker:
                     scale_timer(seconds) * random.uniform(0.9, 1.1),
                 )
                 if self._is_stopping and (has_failed or not self._is_requested):
-                    return
+                    break
                 self._is_requested = False
             try:
                 self._update_state(_TIMEOUT_SECONDS)
@@ -303,6 +310,12 @@ class HeadTracker:
             except Exception as error:  # The thread must outlive any failure.
                 logger.info("the station's signed head is not checked: %r", error)
                 has_failed = True
+        if not has_failed:  # A closed station must know the holders that have joined meanwhile.
+            with self._update_lock, contextlib.suppress(RefbankError):
+                newest = (
+                    None if self._epochs.unchecked or self._needs_check else self._epochs.newest
+                )
+                self._present_holders(newest, _CLOSING_SECONDS, needs_current_list=True)
 
     def _fetch_head(
         self, min_version: int, timeout_seconds: float, needs_new_head: bool
@@ -333,13 +346,15 @@ class HeadTracker:
             version, previous_digest = self._adopted
             try:
                 self._record_head(version, previous_digest, timeout_seconds, needs_new_head)
-                epochs = self._epochs.unchecked
+                with self._changed:
+                    epochs, newest = self._epochs.unchecked, self._epochs.newest
                 self._needs_check |= bool(epochs)
                 with contextlib.suppress(NotFoundError):  # The part type is deleted.
                     self._check_heads(timeout_seconds)
+                self._present_removals(timeout_seconds)
+                self._present_holders(newest, timeout_seconds, needs_current_list=needs_check)
                 with self._changed:
                     self._epochs.record_check(epochs)
-                self._present_removals(timeout_seconds)
             except Exception:
                 self._needs_check = True  # Snapshots are restored during an outage.
                 raise
@@ -347,6 +362,22 @@ class HeadTracker:
                 self._release_version(version)
                 self._removals.flush_state()
             self._download_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
+
+    def _present_holders(
+        self, epoch: Epoch | None, timeout_seconds: float, *, needs_current_list: bool
+    ) -> None:
+        """Tell the cluster that the station has presented all of its copies in `epoch`."""
+        epoch_id = None if epoch is None else format_epoch_id(*epoch)
+        if epoch and epoch_id and (needs_current_list or self.holders.is_update_due(epoch_id)):
+            try:
+                self.present_unpublished_removals(epoch, timeout_seconds)
+                self.holders.update_list(
+                    epoch_id, timeout_seconds, needs_current_list=needs_current_list
+                )
+            except UnavailableError as error:  # The next update repeats it.
+                if self.holders.needs_presentation(epoch_id):
+                    raise
+                logger.info("the station's list of holders is not updated: %s", error)
 
     def _present_removals(self, timeout_seconds: float) -> None:
         try:

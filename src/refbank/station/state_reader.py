@@ -115,6 +115,7 @@ class StateReader:
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
             sync=self.sync_monitor.get_status(),
             release=RELEASE,
+            lists_itself=True,
             site=client.site if is_valid_name(client.site) else None,
         )
         report = add_tallies(

@@ -34,6 +34,7 @@ from refbank.server.api.channels import ChannelApi
 from refbank.server.api.connections import Connection
 from refbank.server.api.console import adapt_refusal, check_browser_change, read_token
 from refbank.server.api.contributions import ContributionApi
+from refbank.server.api.copy_waits import CopyWaitApi
 from refbank.server.api.enrollments import EnrollmentApi
 from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.evaluation import EvaluationApi
@@ -75,6 +76,7 @@ from refbank.server.api.stations import StationApi
 from refbank.server.api.upload_queue import UploadQueue
 from refbank.server.api.uploads import QUEUED_PATHS
 from refbank.server.api.verdicts import VerdictApi
+from refbank.server.api.version_gaps import VersionGapApi
 from refbank.server.api.versions import VersionApi
 from refbank.server.api.withdrawals import WithdrawalApi
 from refbank.server.identity.poller import IDENTITY_PATH
@@ -258,6 +260,8 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         BackupApi,
         RestoreApi,
         OrphanApi,
+        CopyWaitApi,
+        VersionGapApi,
         MonitoringApi,
         InternalApi,
     )

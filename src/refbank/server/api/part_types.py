@@ -29,7 +29,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, READERS, Endpoint
 from refbank.server.cluster import part_types
 from refbank.server.cluster.audit_records import format_subject
-from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, FEATURE_LEVEL_0_7
 from refbank.server.cluster.moves import MoveSnapshot, start_move
 from refbank.server.node import Node
 
@@ -49,6 +49,7 @@ class RestoreQuery(ChangeQuery, frozen=True):
 class CreationQuery(RestoreQuery, frozen=True):
     restored_id: str | None = None
     awaits_head: bool = False  # Uploads are refused until the restore sets the head.
+    awaits_copies: bool = False  # It starts a wait; see protocol/copy_waits.py.
 
 
 class QuorumQuery(msgspec.Struct, frozen=True):
@@ -141,6 +142,8 @@ class PartTypeApi:
                 restored_id,
                 query.revision,
                 awaits_head=query.awaits_head,
+                awaits_copies=query.awaits_copies
+                and await self._node.feature_level.has_level(FEATURE_LEVEL_0_7),
             )
         )
 

@@ -15,7 +15,11 @@ from refbank.protocol.heads import read_statement
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.outage_checks import OUTAGE_CHECKS_RESOURCE, OutageCheckRequest
 from refbank.protocol.part_type_ids import check_not_retired
-from refbank.protocol.removed_rows import REMOVED_ROWS_RESOURCE, RemovedRowsQuery
+from refbank.protocol.removed_rows import (
+    REMOVED_ROWS_RESOURCE,
+    RemovedRowsQuery,
+    RemovedRowsResponse,
+)
 from refbank.protocol.replication import HeadQuery, HeadResponse
 from refbank.protocol.signatures import SigningKey
 from refbank.server.api.requests import (
@@ -118,11 +122,13 @@ class ReplicationApi:
         response = await self._node.removed_rows.wait_for_list(
             part_type, query, self._find_previous_key(request)
         )
-        if response.head is not None and request[CREDENTIAL_KEY].role not in ("node", "scorer"):
+        if (head := response.head) and request[CREDENTIAL_KEY].role not in ("node", "scorer"):
             sources = self._feed.list_sources(
                 part_type, query.site, _format_subscriber_key(request)
             )
             response = msgspec.structs.replace(response, sources=sources)
+            if read_statement(head).awaits_copies:  # Without the list, no release passes a part.
+                response = RemovedRowsResponse(cursor=response.cursor, head=head, sources=sources)
         self._outage_checks.expire_deposits()  # The response says whether there is a quorum.
         return create_json_response(response)
 

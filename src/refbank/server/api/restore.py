@@ -5,7 +5,6 @@ from __future__ import annotations
 import asyncio
 import itertools
 import time
-from typing import Annotated, Any
 
 import msgspec
 from aiohttp import web
@@ -13,7 +12,7 @@ from aiohttp import web
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
-from refbank.protocol.limits import MAX_SEQUENCE, UPLOAD_PAGE_BYTES, validate_digest, validate_name
+from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
 from refbank.protocol.messages import Credential
 from refbank.protocol.scores import Version
 from refbank.server.api.audit import read_attribution
@@ -42,8 +41,6 @@ from refbank.server.node import Node
 _REPLICATION_BATCH_SIZE = 2000
 # Each response header lists the ancestors, and HTTP clients limit a header to 8 KB.
 _MAX_ANCESTOR_COUNT = 32
-
-_Revision: Any = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)]
 
 
 class NumberingQuery(msgspec.Struct, frozen=True):
@@ -74,7 +71,6 @@ class RestoreApi:
             Endpoint("PUT", path + "/packs/{digest}", self.restore_pack, roles, "group"),
             Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
             Endpoint("PUT", path + "/channel", self.unite_channel, roles, "group"),
-            Endpoint("PUT", path + "/protection-revision", self.resume_promotions, roles, "group"),
         ]
 
     async def begin_restore(self, request: web.Request) -> web.Response:
@@ -257,11 +253,4 @@ class RestoreApi:
         await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "restore a channel")
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
         snapshot = await restored_channels.unite_channel(archive, state)
-        return create_json_response(snapshot.create_channel("stable"))
-
-    async def resume_promotions(self, request: web.Request) -> web.Response:
-        """The caller has repeated the decisions of a backup with that `protection_revision`."""
-        revision = await read_message(request, _Revision)
-        archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        snapshot = await self._node.channels.resume_promotions(archive, revision)
         return create_json_response(snapshot.create_channel("stable"))

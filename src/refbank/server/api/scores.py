@@ -11,6 +11,7 @@ from aiohttp import web
 
 from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.call_options import Extension
+from refbank.protocol.copy_waits import describe_copy_wait
 from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
 from refbank.protocol.scores import WITH_MARKS_HEADER, ScoreQuery, convert_excluded_ids
@@ -57,6 +58,9 @@ class ScoreApi:
         query = ScoreQuery(**parameters)
         part_type = await self._node.coordinator.find_part_type(request.match_info["part_type"])
         check_query(part_type, query)
+        is_verdict = query.version is None and WITH_MARKS_HEADER not in request.headers
+        if is_verdict and self._node.catalog.awaits_copies(part_type.name):
+            raise UnavailableError(describe_copy_wait(part_type.name))
         extension = Extension.decode_headers(request.headers)
         body = await read_body(request, MAX_SCORE_BYTES)
         array_end = max(len(body) - suffix_bytes, 0)

@@ -8,7 +8,7 @@ from refbank.protocol.channel_union import unite_channel_states
 from refbank.protocol.channels import NO_VERSION, ChannelState, Suspension
 from refbank.server.archive.archive import Archive
 from refbank.server.channels.store import ChannelSnapshot, read_snapshot, write_state
-from refbank.server.channels.suspensions import _suspend_promotions as suspend_promotions
+from refbank.server.channels.suspensions import suspend_promotions
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7, Head, decode_head
 from refbank.server.ingest.gate_revisions import confirm_state
 

@@ -2,7 +2,7 @@
 
 The policy `manual` and the protected defects keep versions from `stable`, which cannot go back.
 A cluster that has lost them would promote those versions' rows as soon as stations resend them.
-These functions have no I/O. See journal/suspended-promotions.md.
+These functions have no I/O. See journal/suspended-promotions.md and journal/copy-waits.md.
 """
 
 from __future__ import annotations
@@ -13,53 +13,68 @@ from refbank.protocol.channels import NO_VERSION, ChannelState, Suspension
 from refbank.server.cluster.catalog import Head
 
 
-def _suspend_promotions(state: ChannelState, head: Head | None, revision: int) -> ChannelState:
-    """`revision` becomes `Suspension.lost_revision`."""
+def suspend_promotions(state: ChannelState, head: Head | None, lost_revision: int) -> ChannelState:
+    """Keep `stable` until the protections up to `lost_revision` have been repeated."""
     if state.policy == "manual":
         return state
     if head is None:
         first_version = 0
     else:
         first_version = head.next_version if head.next_version > head.version + 1 else head.version
+    if state.suspension is not None:
+        lost_revision = max(lost_revision, state.suspension.lost_revision)
     return replace(
         state,
         stable=state.stable or (head.pointer if head else NO_VERSION),
-        suspension=Suspension(first_version=first_version, lost_revision=revision),
+        suspension=Suspension(first_version=first_version, lost_revision=lost_revision),
     )
+
+
+def suspend_until_presented(state: ChannelState, head: Head | None) -> ChannelState:
+    """Keep `stable` during a wait for copies that has begun after the decisions were repeated."""
+    if state.suspension or not (suspended := suspend_promotions(state, head, 0)).suspension:
+        return state
+    return replace(suspended, suspension=replace(suspended.suspension, is_repeated=True))
 
 
 def begin_epoch(state: ChannelState, head: Head | None, *, is_suspended: bool) -> ChannelState:
     """Return the state with which a restore or a recovery continues from `state`."""
     state = replace(state, known_revision=state.protection_revision)
     if is_suspended or state.suspension:
-        revision = state.suspension.lost_revision if state.suspension else 0
-        return _suspend_promotions(state, head, revision)
+        return suspend_promotions(state, head, 0)
     return state
 
 
-def recover_state(state: ChannelState, head: Head | None, *, has_backup: bool) -> ChannelState:
-    """Return the state after a recovery that may have lost the part type's last writes."""
-    recovered = begin_epoch(state, head, is_suspended=True)
-    is_unprotected = state.suspension.awaits_station if state.suspension else state.stable is None
-    if has_backup or not is_unprotected:
+def recover_state(
+    state: ChannelState, head: Head | None, *, is_complete: bool, has_backup: bool
+) -> ChannelState:
+    """Return the state after a recovery. Unless `is_complete`, it may have lost the last writes."""
+    recovered, earlier = begin_epoch(state, head, is_suspended=not is_complete), state.suspension
+    if (suspension := recovered.suspension) is None:
         return recovered
-    assert recovered.suspension is not None
-    return replace(recovered, suspension=replace(recovered.suspension, awaits_station=True))
+    if is_complete and earlier is not None:
+        return replace(
+            recovered, suspension=replace(earlier, first_version=suspension.first_version)
+        )
+    is_unprotected = earlier.awaits_station if earlier else state.stable is None
+    awaits_station = is_unprotected and not has_backup
+    return replace(recovered, suspension=replace(suspension, awaits_station=awaits_station))
 
 
 def apply_presented_revision(state: ChannelState, head: Head | None, revision: int) -> ChannelState:
     """Return the state once a station has presented a head.
 
-    `revision` is its `protection_revision` if it is of an earlier epoch, and else 0. A recovered
-    cluster publishes only once the running stations have had time to present theirs, so the first
-    one that ends a suspension promotes nothing before the others can begin it again.
+    `revision` is its `protection_revision` if it is of an earlier epoch, and else 0.
     """
     suspension = state.suspension
     if revision <= state.known_revision:
-        has_ended = suspension is not None and suspension.awaits_station
-        return replace(state, suspension=None) if has_ended else state
+        if suspension is None or not suspension.awaits_station:
+            return state
+        return replace(
+            state, suspension=replace(suspension, awaits_station=False, is_repeated=True)
+        )
     if suspension is None:
-        return _suspend_promotions(state, head, revision)
+        return suspend_promotions(state, head, revision)
     revision = max(revision, suspension.lost_revision)
     suspension = Suspension(first_version=suspension.first_version, lost_revision=revision)
     return replace(state, suspension=suspension)

@@ -11,7 +11,7 @@ import time
 from collections import ChainMap
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -23,8 +23,9 @@ from refbank.protocol.channels import (
     VersionPointer,
     select_pointer,
 )
+from refbank.protocol.copy_waits import CopyWait, HolderNode, StoredWait, format_epoch_id
 from refbank.protocol.heads import HeadStatement, SignedHead, sign_head
-from refbank.protocol.identity import ClusterIdentity, sign_lineage
+from refbank.protocol.identity import ClusterIdentity, get_cluster_id, sign_lineage
 from refbank.protocol.messages import Credential, Member, PartType, Tombstone
 from refbank.protocol.moves import Move
 from refbank.protocol.part_type_ids import is_access_ended, is_issued_for_unknown
@@ -34,6 +35,7 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.catalog_file import CatalogFile
 from refbank.server.cluster.catalog_log import Anchor, LoggedChanges, find_anchor
 from refbank.server.cluster.catalog_seals import Seal, SealedContent
+from refbank.server.cluster.copy_wait_keys import decode_awaited_nodes
 from refbank.server.cluster.member_history import (
     decode_removed_members,
     get_members_revision,
@@ -53,6 +55,7 @@ MIN_FEATURE_LEVEL = 2  # of release 0.5.0; a node below it counts as down
 FEATURE_LEVEL_0_6 = 3  # the formats that release 0.6.0 adds, which a node of 0.5.0 cannot read
 FEATURE_LEVEL_0_7 = 4  # the formats that release 0.7.0 adds, which a node of 0.6.0 drops or refuses
 FEATURE_LEVEL = FEATURE_LEVEL_0_7  # of this release
+_STORED_WAIT: Any = StoredWait
 _MAX_LINEAGE_LENGTH = 8  # Each signed head lists these epochs.
 # A change to one of these changes the signed head of every part type.
 _STATEMENT_KEYS = frozenset({keys.IDENTITY, keys.FEATURE_LEVEL, keys.EPOCH, keys.EPOCH_LINEAGE})
@@ -230,6 +233,8 @@ class Catalog:
         self.heads: dict[str, Head] = {}
         self.channels: dict[str, ChannelState] = {}
         self.rollbacks: dict[str, Rollback] = {}
+        self.copy_waits: dict[str, StoredWait] = {}
+        self.awaited_nodes: tuple[HolderNode, ...] | None = None
         self.moves: dict[str, Move] = {}
         self.demands: dict[str, dict[str, float]] = {}
         self.rates: dict[str, dict[str, float]] = {}
@@ -267,6 +272,10 @@ class Catalog:
     def epoch(self) -> str | None:
         """See `HeadStatement.epoch`."""
         return self._epoch_lineage[-1] if self._epoch_lineage else None
+
+    @property
+    def epoch_id(self) -> str:
+        return format_epoch_id(get_cluster_id(self.identity), self.epoch)
 
     @property
     def has_fixed_stable(self) -> bool:
@@ -321,12 +330,24 @@ class Catalog:
         is_suspended = state and state.suspension and self.get_separate_stable(name)
         return 2 if state and (state.policy == "manual" or state.block or is_suspended) else 1
 
+    def awaits_copies(self, name: str) -> bool:
+        return isinstance(self.copy_waits.get(name), CopyWait)
+
+    def list_holder_nodes(self) -> list[HolderNode]:
+        """Return the scoring-only members, and the earlier ones that a part type still awaits."""
+        cluster_id, members = get_cluster_id(self.identity) or "", self.members.values()
+        nodes = {HolderNode(cluster_id, m.node_id) for m in members if m.is_scoring_only}
+        is_waiting = any(map(self.awaits_copies, self.copy_waits))
+        return sorted(nodes.union(self.awaited_nodes or ()) if is_waiting else nodes)
+
     def awaits_first_version(self, name: str) -> bool:
         """Return whether an upload would enter the first `stable` after a disaster."""
         state, head = self.channels.get(name), self.heads.get(name)
+        if head is None and self.awaits_copies(name):
+            return True
         if state is None or state.suspension is None or head is None:
             return state is not None and state.needs_empty_version
-        return not state.suspension.awaits_station and head.version < state.suspension.first_version
+        return head.version < state.suspension.first_version
 
     def get_channel_pointer(self, name: str, channel: ChannelName) -> VersionPointer:
         head = self.heads[name].pointer if name in self.heads else NO_VERSION
@@ -442,6 +463,7 @@ class Catalog:
             needs_confirmed_state=self.feature_level >= FEATURE_LEVEL_0_7,
             stable=self.get_separate_stable(part_type.name),
             protection_revision=channel.signed_revision if channel else 0,
+            awaits_copies=self.awaits_copies(part_type.name),
         )
 
     def _sign_head(self, key: SigningKey, name: str) -> SignedHead:
@@ -676,6 +698,9 @@ class Catalog:
         self.heads = update_values(self.heads, keys.HEADS, Head)
         self.channels = update_values(self.channels, keys.CHANNELS, ChannelState)
         self.rollbacks = update_values(self.rollbacks, keys.ROLLBACKS, Rollback)
+        self.copy_waits = update_values(self.copy_waits, keys.COPY_WAITS, _STORED_WAIT)
+        if keys.AWAITED_NODES in changed_keys:
+            self.awaited_nodes = decode_awaited_nodes(self._records)
         self.moves = update_values(self.moves, keys.MOVES, Move)
         self.demands = update_values(self.demands, keys.DEMANDS, dict[str, float])
         self.rates = update_values(self.rates, keys.RATES, dict[str, float])

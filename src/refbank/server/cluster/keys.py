@@ -29,6 +29,8 @@ REVOCATIONS = "catalog/revocations/"
 RECEIPT_KEYS = "catalog/receipt-keys/"  # public keys of the clusters that this one restores
 ROLLBACKS = "catalog/rollbacks/"  # while present, the part type's ledger and head do not change
 REMOVAL_MARKERS = "catalog/removal-markers/"  # written with each removal; only its revision counts
+COPY_WAITS = "catalog/copy-waits/"  # from a restore or a recovery on; see protocol/copy_waits.py
+AWAITED_NODES = "catalog/awaited-nodes"  # scoring-only ones; absent until a restore has finished
 UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
 LAST_PART_TYPE = "last-part-type"  # written by each creation, so that others can depend on none
@@ -80,6 +82,7 @@ def list_part_type_keys(part_type: str) -> list[str]:
         DEMANDS,
         RATES,
         REMOVAL_MARKERS,
+        COPY_WAITS,
         PENDING,
         LEASES,
         HOLDS,

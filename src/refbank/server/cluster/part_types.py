@@ -14,6 +14,7 @@ import msgspec
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.backups import Decision
+from refbank.protocol.copy_waits import CopyWait
 from refbank.protocol.layout_rules import check_new_name, normalize_name
 from refbank.protocol.limits import (
     MAX_PART_TYPE_COUNT,
@@ -42,6 +43,7 @@ from refbank.server.cluster.catalog import (
     decode_tombstones,
 )
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.copy_wait_keys import encode_wait_boundary
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.group_choice import select_group
 from refbank.server.cluster.pending_decisions import encode_pending_decision
@@ -152,13 +154,16 @@ async def create_part_type(
     revision: int | None = None,
     *,
     awaits_head: bool = False,
+    awaits_copies: bool = False,
 ) -> PartType:
     """A restored name is not new, so it may exceed the limit, or differ from another only by case.
 
     `restored_id` replaces a part type of that name which has never had an upload.
     With `awaits_head`, the new part type accepts no upload until a restore has set its head.
+    With `awaits_copies`, no part passes on it until the holders have presented their copies.
     """
     hold = {keys.HOLDS + name: keys.RESTORE_HOLD} if awaits_head else {}
+    hold |= encode_wait_boundary(name, CopyWait()) if awaits_copies else {}
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
     parameters = msgspec.structs.asdict(request)
     bank_bytes = 4 * request.capacity * request.dimension

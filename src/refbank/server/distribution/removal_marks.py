@@ -19,11 +19,12 @@ class GuardState:
     rows: RemovedRowList
     head: HeadRemovals | None  # None until the node has a signed head
     views: GuardedViews  # without at least `rows`
+    awaits_copies: bool = False  # A station may know of further removals.
 
     def mark_result(self, result: ScoreResult, query: ScoreQuery) -> ScoreResult:
         """Add this node's marks and position. While it lacks a removal's rows, it marks all."""
         rows, head, ids = self.rows, self.head, result.vector_ids
-        if head is None or not rows.has_removals(head.start, result.version):
+        if head is None or self.awaits_copies or not rows.has_removals(head.start, result.version):
             is_removed = np.ones(len(ids), np.bool_)
         elif not (rows.guarded_ranges or head.ranges):
             is_removed = None

@@ -143,7 +143,12 @@ class RemovedRowsFeed:
         """Any thread may call it."""
         if (subscription := self._subscriptions.get(part_type.part_type_id)) is None:
             return GuardState(RemovedRowList(), None, GuardedViews())
-        return GuardState(subscription.offer.rows, subscription.head_removals, subscription.views)
+        return GuardState(
+            subscription.offer.rows,
+            subscription.head_removals,
+            subscription.views,
+            self._catalog.awaits_copies(part_type.name),
+        )
 
     def _list_storage_nodes(self, name: str) -> list[Member]:
         return self._peers.list_admitted(

@@ -18,7 +18,8 @@ from pathlib import Path
 import msgspec
 
 from refbank.client.async_client import AsyncClient
-from refbank.errors import RefbankError
+from refbank.errors import ConflictError, NotFoundError, RefbankError
+from refbank.protocol.copy_waits import describe_copy_wait
 from refbank.protocol.heads import HeadStatement
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import ClusterIdentity, classify_cluster, get_cluster_id
@@ -29,6 +30,7 @@ from refbank.replication.removed_row_list import RemovedRowList, StoredRemovedRo
 from refbank.replication.removed_row_poller import RemovedRowPoller, RemovedRowsAnswer
 from refbank.scoring.guarded_views import GuardedViews
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.epoch_checks import Epoch
 from refbank.station.inspection.clean_versions import CleanVersionProofs
 from refbank.station.inspection.position_marker import read_position_marker, write_position_marker
 from refbank.station.part_type_client import PartTypeClient
@@ -83,6 +85,8 @@ class RemovalTracker:
         self._reported: RemovalPosition | None = None
         self._last_reported: RemovalPosition | None = None
         self._required_at = time.monotonic()  # when either last rose
+        self._waiting_position: RemovalPosition | None = None  # of a head with `awaits_copies`
+        self._first_waited_at = 0.0  # A wait that only needs this station ends within a part's.
         # The last lists' unpublished removals, each with the last lineage that is known to have it.
         self._pages: dict[SignedRemovals, Lineage] = {}
         self._earlier_lineages: tuple[Lineage, ...] = ()  # from which recoveries have led on
@@ -143,9 +147,16 @@ class RemovalTracker:
         lineage = self._get_lineage()
         return lineage[2], self._get_rows().get_revision(lineage) or 0
 
-    def has_unpresented_pages(self, lineage: Lineage) -> bool:
-        """Return whether it holds unpublished removals that `lineage` is not known to have."""
-        return any(known != lineage for known in self._pages.values())
+    def present_unpublished_removals(self, epoch: Epoch, timeout_seconds: float) -> None:
+        """Present those that `epoch` may have lost. Raises UnavailableError."""
+        bank, lineage = self._bank, (epoch[0], self._bank.part_type_id or "", epoch[1])
+        for page in [page for page, known in self._pages.items() if known != lineage]:
+            with contextlib.suppress(ConflictError, NotFoundError):  # It is retired or lost.
+                bank.client.check_signed_removals(
+                    bank.part_type, page, timeout_seconds=timeout_seconds
+                )
+                with self._changed:
+                    self._pages, self._is_dirty = self._pages | {page: lineage}, True
 
     def trust_stored_list(self) -> None:
         """Let parts pass before the first poll, because no node answers."""
@@ -164,6 +175,11 @@ class RemovalTracker:
         self._reported = position
         return position
 
+    def _awaits_copies(self) -> bool:
+        waiting = self._waiting_position
+        required = self._required.get(waiting.lineage) if waiting else None
+        return bool(waiting and required and required.position.revision <= waiting.revision)
+
     def _find_missing_list(
         self, version: int, position: RemovalPosition | None
     ) -> tuple[str, float] | None:
@@ -175,6 +191,8 @@ class RemovalTracker:
         positions = [position, *self._list_required_positions()]
         if all(self._rows.has_removals(item, version) for item in positions if item):
             return None
+        if self._awaits_copies():
+            return describe_copy_wait(self._bank.part_type), self._first_waited_at + _WAIT_SECONDS
         cause = "no node has sent their list yet"
         reason = f"version={version} may hold retracted or withdrawn rows: {cause}"
         return reason, self._required_at + _WAIT_SECONDS
@@ -280,6 +298,10 @@ class RemovalTracker:
                 self._epoch = lineage[2]
                 self._earlier_lineages = tuple((*lineage[:2], key) for key in head.earlier_epochs)
                 self._required = {k: v for k, v in self._required.items() if k == lineage}
+            if head.awaits_copies:
+                if not self._awaits_copies():
+                    self._first_waited_at = time.monotonic()
+                self._waiting_position = removals.position
             self._add_requirement(removals)
             self._update_rows(rows.add_notices(removals))
 
@@ -311,7 +333,7 @@ class RemovalTracker:
                 self._add_list(*answer.rows)
             self.observe_head(answer.head)
             self._observe_polled_head(answer.head)
-        return not self._lacks_list()
+        return self._awaits_copies() or not self._lacks_list()
 
     def _lacks_list(self) -> bool:
         positions = self._list_required_positions()
@@ -328,25 +350,7 @@ class RemovalTracker:
     ) -> None:
         poller = client.create_removed_row_poller(self._bank.part_type)
         poller.observe_node = observe_node
-        await asyncio.gather(
-            self._poll_lists(poller),
-            self._report_positions(),
-            self._repeat_unpublished_removals(client),
-        )
-
-    async def _repeat_unpublished_removals(self, client: AsyncClient) -> None:
-        """Present them after a restore or a recovery, which may have lost them."""
-        while True:
-            await asyncio.sleep(_RETRY_SECONDS)
-            lineage = self._get_lineage()
-            for page in [page for page, known in self._pages.items() if known != lineage]:
-                try:
-                    await client.check_signed_removals(self._bank.part_type, page)
-                except RefbankError as error:
-                    logger.info("unpublished removals are not presented: %s", error)
-                    break
-                with self._changed:
-                    self._pages, self._is_dirty = self._pages | {page: lineage}, True
+        await asyncio.gather(self._poll_lists(poller), self._report_positions())
 
     async def _report_positions(self) -> None:
         """The status names the stations that have not confirmed a removal."""

@@ -1,0 +1,78 @@
+"""Lists the station as a holder of copies, and keeps the cluster's signed list of the others."""
+
+from __future__ import annotations
+
+import contextlib
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from refbank.client.sync_client import Client
+from refbank.errors import ConflictError, NotFoundError
+from refbank.protocol.heads import HeadStatement, read_statement
+from refbank.protocol.holder_lists import HolderUpdate, SignedHolders, read_holders
+from refbank.station.state_files import read_state_file, write_state_file
+
+_UPDATE_INTERVAL_SECONDS = 60.0
+
+
+class HolderList:
+    """One thread at a time may update it, and any may read it."""
+
+    def __init__(self, directory: Path, client: Client, part_type: str, station_id: str) -> None:
+        self._path, self._client = directory / "signed-holders", client
+        self._part_type, self._station_id = part_type, station_id
+        self._signed = read_state_file(self._path, SignedHolders)
+        # In which the stored list was signed or presented.
+        self._list_epoch_id = read_holders(self._signed).epoch_id if self._signed else None
+        self._updated: tuple[str, float] | None = None  # the epoch ID and the monotonic time
+        self.observe_head: Callable[[HeadStatement], None] = lambda _: None
+
+    def needs_presentation(self, epoch_id: str) -> bool:
+        """Return whether the stored list may name holders that the cluster has lost."""
+        return self._list_epoch_id not in (None, epoch_id)
+
+    def is_update_due(self, epoch_id: str) -> bool:
+        if self._updated is None or self._updated[0] != epoch_id:
+            return True
+        return time.monotonic() - self._updated[1] > _UPDATE_INTERVAL_SECONDS
+
+    def _exchange_lists(
+        self, epoch_id: str, timeout_seconds: float, *, presents: bool, needs_current_list: bool
+    ) -> SignedHolders | None:
+        update = HolderUpdate(
+            epoch_id=epoch_id,
+            signature=self._signed.signature if self._signed else None,
+            signed=self._signed if presents else None,
+            needs_current_list=needs_current_list,
+        )
+        reply = self._client.update_holder(
+            self._part_type, self._station_id, update, timeout_seconds=timeout_seconds
+        )
+        if reply.head is not None:
+            self.observe_head(read_statement(reply.head))
+        stored_ids = set(read_holders(self._signed).revoked_ids) if self._signed else set()
+        if presents or not reply.signed or stored_ids <= {*read_holders(reply.signed).revoked_ids}:
+            return reply.signed
+        # The cluster may have gone back in time unnoticed.
+        return self._exchange_lists(
+            epoch_id, timeout_seconds, presents=True, needs_current_list=True
+        )
+
+    def update_list(
+        self, epoch_id: str, timeout_seconds: float, *, needs_current_list: bool
+    ) -> None:
+        """Call it once the station's heads and removals are presented in the epoch `epoch_id`."""
+        # The part type is lost or retired, or the cluster has a node of release 0.6.0.
+        with contextlib.suppress(ConflictError, NotFoundError):
+            if signed := self._exchange_lists(
+                epoch_id,
+                timeout_seconds,
+                presents=self.needs_presentation(epoch_id),
+                needs_current_list=needs_current_list,
+            ):
+                self._signed = signed
+                with contextlib.suppress(OSError):  # The other stations have the list too.
+                    write_state_file(self._path, signed)
+        self._list_epoch_id = epoch_id if self._signed else None
+        self._updated = epoch_id, time.monotonic()

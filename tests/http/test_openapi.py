@@ -260,6 +260,13 @@ def test_every_operation_answers_as_described(
     call("restore_head", {}, **door, digest=admin_client.get_manifest("door", 2).digest)
     call("unite_channel", {}, **door)
     call("resume_promotions", 1, **door)
+    call("set_awaited_nodes", call("list_holder_nodes"))
+    assert call("list_copy_waits") == {}
+    assert call("waive_copies", {"reason": "scrapped"}, **door) is None
+    assert call("list_version_gaps", **door) == []
+    head = json.loads(call("get_signed_head", **door)["statement"])
+    update = {"epoch_id": f"{head['cluster']['cluster_id']}/{head['epoch']}"}
+    assert "s1" in call("update_holder", update, **door, station_id="s1")["signed"]["statement"]
     call("record_ancestors", [{"cluster_id": admin_client.get_cluster_identity().cluster_id}])
     assert api.succeeded_ids == api.operations.keys()
 

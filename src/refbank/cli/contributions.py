@@ -39,6 +39,7 @@ from refbank.cli.selection import (
     parse_selection,
     print_preview,
 )
+from refbank.cli.undated_uploads import warn_of_undated_uploads
 from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
@@ -220,6 +221,7 @@ def _find_selected(
             f"note: {held_count} matching uploads are held, and stay so; see `refbank review`",
             file=sys.stderr,
         )
+    warn_of_undated_uploads(client, names, selection)
     if not records:
         raise NotFoundError("no acknowledged contribution matches the station and time range")
     return [record for record in records if record.retracted_version is None]

@@ -343,8 +343,6 @@ class Catalog:
     def awaits_first_version(self, name: str) -> bool:
         """Return whether an upload would enter the first `stable` after a disaster."""
         state, head = self.channels.get(name), self.heads.get(name)
-        if head is None and self.awaits_copies(name):
-            return True
         if state is None or state.suspension is None or head is None:
             return state is not None and state.needs_empty_version
         return head.version < state.suspension.first_version

@@ -367,6 +367,11 @@ class Ingest(Ledger):
                     f"part_type={self._name!r} is merging a slow retraction or withdrawal; "
                     "retry later"
                 )
+            if head is None and self._coordinator.catalog.awaits_copies(self._name):
+                raise OverloadedError(  # A first version becomes `stable` unchecked.
+                    f"part_type={self._name!r} has lost all versions, and takes uploads once all "
+                    "holders have presented their copies; see `refbank status`"
+                )
             if self._coordinator.catalog.awaits_first_version(self._name):
                 raise OverloadedError(
                     f"part_type={self._name!r} first publishes the bank that a restore or a "

@@ -163,7 +163,7 @@ def verify_identity(public_key: str, cluster_header: str) -> bool:
 
 
 class IdentityProofQuery(msgspec.Struct, frozen=True, kw_only=True):
-    nonce: Annotated[str, msgspec.Meta(max_length=64)]
+    nonce: Annotated[str, msgspec.Meta(max_length=64)] = ""
 
 
 class IdentityProof(msgspec.Struct, frozen=True, kw_only=True):

@@ -213,11 +213,12 @@ def test_a_personal_configuration_replaces_the_revoked_first_one(cli, cluster, m
     assert len(cli.read_json("status")["nodes"]) == 1
 
 
-def test_the_configuration_of_another_cluster_is_not_used(cli, cluster, monkeypatch):
+def test_the_configuration_of_another_cluster_is_refused(cli, cluster, monkeypatch):
     (other := LocalCluster("other", 1)).close()
     monkeypatch.setenv("REFBANK_CONFIG", str(other.client_config_path))
-    cli.read_text("cluster", "remove-node", "node-1")
-    assert list_node_ids(cluster) == ["node-0"]
+    result = cli.run_command("cluster", "remove-node", "node-1")
+    assert result.exit_code and "is for another cluster" in result.error_output
+    assert list_node_ids(cluster) == ["node-0", "node-1"]
 
 
 def test_a_personal_configuration_may_list_only_the_removed_node(cli, cluster, monkeypatch):

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 import typer
 
+from refbank.cli.options import DEFAULT_DIRECTORY
 from refbank.cli.orphans import describe_unsearched_nodes
 from refbank.cli.output import create_progress
 from refbank.client.calls.base import encode_reason
@@ -55,6 +56,11 @@ def select_admin_config(cluster: ClusterDirectory, config: Path | None) -> Path:
     cluster.read_description()  # Raises if the directory holds no cluster.
     if config is not None and cluster.owns_client_config(config):
         return config
+    if config is not None and cluster.path.resolve() == DEFAULT_DIRECTORY.resolve():
+        raise InvalidInputError(
+            f"{config} is for another cluster than {cluster.path}; pass the --directory of the "
+            "cluster that you mean, or a configuration of this one"
+        )
     if config is not None:
         typer.echo(f"Note: {config} is for another cluster than {cluster.path}.", err=True)
     return cluster.client_config_path

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -21,6 +22,8 @@ from refbank.server.cluster import keys
 from refbank.server.ingest import record_set
 from refbank.server.ingest.orphaned_removals import OrphanedRemovals
 from refbank.server.ingest.record_set import Change, RecordSet, Update
+from refbank.server.ledger.tail import Tail
+from refbank.storage.blobs import MissingBlobError
 
 PART = StoredPart(part_id="a", label="good", patch_count=5, digest="")
 
@@ -115,6 +118,27 @@ async def test_patches_are_kept_and_repaired_until_their_record_is_replaced(node
     assert kept.blob in node.blobs and removed.blob not in node.blobs
     await nodes[2].archive.repair_blobs(is_complete=True)
     assert kept.blob in nodes[2].blobs and removed.blob not in nodes[2].blobs
+
+
+async def test_a_repair_waits_for_a_stopped_node_that_may_have_the_last_patches(
+    nodes, create_rows, monkeypatch
+):
+    async def call_peer(member, method, path, message):
+        if member == stopped:
+            raise UnavailableError("the node is switched off")
+        return msgspec.json.encode(message)
+
+    archive, stopped = nodes[0].archive, nodes[1].member
+    record = await store_part(nodes[0], create_rows(5, 1))
+    monkeypatch.setattr(archive, "fetch_record_blobs", AsyncMock(return_value=[record.blob]))
+    monkeypatch.setattr(
+        archive, "reconcile_copies", AsyncMock(return_value=Tail(records=(record,)))
+    )
+    monkeypatch.setattr(nodes[0], "call_peer", call_peer)
+    with pytest.raises(MissingBlobError):
+        await archive.repair_blobs(is_complete=True)
+    stopped = None  # Every node confirms the loss.
+    await archive.repair_blobs(is_complete=True)
 
 
 async def test_of_concurrent_updates_of_one_key_each_sees_the_earlier_ones(nodes):

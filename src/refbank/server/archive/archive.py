@@ -467,8 +467,12 @@ class Archive:
     async def _repair_record_blobs(self, tail: Tail, *, is_complete: bool) -> None:
         digests = set(list_live_blobs(self.store.history.records.compute_latest(tail.records)))
         unchecked = digests if is_complete else digests - self._repaired_record_blobs
-        if unchecked:
-            await self.fetch_record_blobs(list(unchecked))
+        missing = await self.fetch_record_blobs(list(unchecked)) if unchecked else []
+        # A complete repair admits this node, or lets another leave. One that is down may have them.
+        if is_complete and missing != await self.confirm_missing_blobs(
+            self.list_holders() if missing else [], missing
+        ):
+            raise MissingBlobError(missing[0])
         self._repaired_record_blobs = digests
 
     @property

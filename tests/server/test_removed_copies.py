@@ -263,6 +263,13 @@ def test_a_list_from_before_a_decision_changes_neither_set():
         assert rows.may_be_in_version(rows.position.lineage, 9)
 
 
+def test_the_patches_around_a_copied_defect_are_listed_with_it(bank):
+    part = np.concatenate([DEFECT, 0.6 * DEFECT])  # The second one is no outlier.
+    bank.publish_rows("b", np.concatenate([part + 0.01, bank.sample_rows(200)]))
+    bank.remove_defect(bank.publish_rows("a", part), "retraction")
+    assert [copy.row_index for copy in bank.client.list_near_copies(bank.name)] == [0, 1]
+
+
 def test_only_the_copies_that_the_reviewer_has_seen_are_kept(bank, shared_cluster):
     defects = np.concatenate([DEFECT, np.roll(DEFECT, 1)])
     copy_id = bank.publish_rows("b", np.concatenate([defects + 0.01, bank.sample_rows(200)]))

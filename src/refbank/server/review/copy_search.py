@@ -11,15 +11,41 @@ from refbank.errors import NotFoundError
 from refbank.protocol.reviews import NearCopy
 from refbank.scoring.scorer import create_node_query
 from refbank.server.archive.archive import Archive
+from refbank.server.review.copy_rule import MIN_SAMPLE_COUNT
 from refbank.server.review.copy_screen import SEARCH_OPTIONS, CopyView, ScoreBank
-from refbank.server.review.removed_rows import RemovedContribution, RemovedRows
+from refbank.server.review.removed_rows import (
+    Match,
+    RemovedContribution,
+    RemovedRows,
+    count_block_rows,
+)
 from refbank.vectors import VectorIds, Vectors
 
 _NEIGHBOR_COUNT = 3  # A search excludes at most two rows. Guarding these reveals any others.
 
+Sample = tuple[VectorIds, Vectors]  # of the live rows
+
+
+def _add_surrounding_rows(
+    view: CopyView, removed: RemovedRows, own_ids: range, matches: dict[int, Match], sample: Sample
+) -> dict[int, Match]:
+    """`matches` are by vector ID, among a contribution's `own_ids`."""
+    sample_ids, sample_rows = sample
+    other_rows = sample_rows[
+        ~removed.is_suspect & ((sample_ids < own_ids.start) | (sample_ids >= own_ids.stop))
+    ]
+    removed_ids, found = {match.vector_id for match in matches.values()}, dict[int, Match]()
+    step = count_block_rows(sample_rows.shape[1])
+    for start in range(0, len(own_ids) if len(other_rows) >= MIN_SAMPLE_COUNT else 0, step):
+        vector_ids = view.select_live_ids(np.array(own_ids[start : start + step]))
+        rows = view.ledger.reader.read_vectors(vector_ids)
+        surrounding = removed.find_surrounding_rows(rows, removed_ids, other_rows)
+        found |= {int(vector_ids[index]): match for index, match in surrounding.items()}
+    return found | matches
+
 
 def _match_rows(
-    archive: Archive, view: CopyView, removed: RemovedRows, vector_ids: VectorIds
+    archive: Archive, view: CopyView, removed: RemovedRows, vector_ids: VectorIds, sample: Sample
 ) -> list[NearCopy]:
     """Return those of the ascending `vector_ids` that are live copies, and precede the removal."""
     vector_ids, copies = view.select_live_ids(vector_ids), []
@@ -34,8 +60,11 @@ def _match_rows(
             continue
         receipt, version = record.receipt, record.version or 0
         matches = removed.find_earlier_copies(rows[own_indices], receipt.station_id, version)
-        for index, match in sorted(matches.items()):
-            vector_id = int(vector_ids[own_indices[index]])
+        if not (matches := {int(vector_ids[own_indices[i]]): m for i, m in matches.items()}):
+            continue
+        own_ids = range(record.first_vector_id, record.first_vector_id + receipt.row_count)
+        matches = _add_surrounding_rows(view, removed, own_ids, matches, sample)
+        for vector_id, match in sorted(matches.items()):
             copies.append(
                 NearCopy(
                     vector_id=vector_id,
@@ -85,6 +114,8 @@ async def search_copies(
     )
     nearest_ids = np.unique(await _search_bank(archive, score_bank, removed.rows))
     vector_ids = np.union1d(sample_ids[removed.is_suspect], nearest_ids)
-    copies = await read_locally(_match_rows, archive, view, removed, vector_ids)
+    copies = await read_locally(
+        _match_rows, archive, view, removed, vector_ids, (sample_ids, sample)
+    )
     known_ids = nearest_ids[(nearest_ids >= 0) & (nearest_ids < view.ledger.first_unpublished_id)]
     return copies, len(view.select_live_ids(known_ids)) < len(known_ids)

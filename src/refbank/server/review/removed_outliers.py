@@ -47,11 +47,15 @@ class _StoredScan(msgspec.Struct, frozen=True):
 
 
 def select_outliers(rows: Vectors, live_sample: Vectors) -> VectorIds:
-    """Return the indices of the removed `rows` that only their own copies resemble."""
-    sample = live_sample[~find_possible_copies(live_sample, rows)]
-    min_novelty = CopyRule.fit(sample).min_novelty
+    """Return the indices of the removed `rows` that only their own copies resemble.
+
+    Also return those with a copy in `live_sample`, by which a later search sets that copy aside.
+    """
+    is_suspect = find_possible_copies(live_sample, rows)
+    min_novelty = CopyRule.fit(sample := live_sample[~is_suspect]).min_novelty
     indices = select_distant_rows(rows, sample, min_novelty)[0]
-    return indices[find_neighbors(rows[indices], sample)[0] > min_novelty]
+    outliers = indices[find_neighbors(rows[indices], sample)[0] > min_novelty]
+    return np.union1d(outliers, find_neighbors(live_sample[is_suspect], rows)[1])
 
 
 def _list_removals(view: LedgerView, store: PartTypeStore) -> Iterator[RemovedContribution]:

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import dataclasses
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -25,7 +25,8 @@ from refbank.vectors import Distances, VectorIds, Vectors
 
 _MAX_BLOCK_BYTES = 32 * 2**20  # of removed rows in memory
 _MAX_BLOCK_ROW_COUNT = 2**17  # A row's search takes about as long with any few dimensions.
-_FILTER_ROW_COUNT = 256
+_FILTER_ROW_COUNT, _RADIUS_STEP = 256, 1.05
+_SURROUNDING_SHARE = 0.9  # of a removed row's novelty; see journal/earlier-copies.md
 
 
 @dataclass(frozen=True)
@@ -232,11 +233,32 @@ class RemovedRows:
             lambda item: (item.version or math.inf) >= version + (item.station_id == station_id)
         )
         similar = self._find_similar(rows, rows[:0], compared, False)
-        return {
-            index: Match(
-                int(self._vector_ids[removed]),
-                self._removals[self._owners[removed]].station_id,
-                distance,
-            )
-            for index, (removed, distance) in similar.items()
-        }
+        return {index: self._create_match(*item) for index, item in similar.items()}
+
+    def find_surrounding_rows(
+        self, rows: Vectors, removed_ids: Collection[int], other_rows: Vectors
+    ) -> dict[int, Match]:
+        """Return those `rows` that are much nearer to one of `removed_ids` than `other_rows` are.
+
+        `rows` are of a contribution with copies of those. The patches around a defect in such an
+        image are no outliers, but they would let the defect pass too.
+        """
+        indices, matches = (
+            np.flatnonzero(np.isin(self._vector_ids, list(removed_ids))),
+            dict[int, Match](),
+        )
+        novelties = find_neighbors(removed := self.rows[indices], other_rows)[0]
+        # Similar radii share one search.
+        groups = np.floor(np.log(np.maximum(novelties, 1e-30)) / np.log(_RADIUS_STEP))
+        for group in np.unique(groups[np.isfinite(groups)]):
+            members = np.flatnonzero(groups == group)
+            distances, nearest = find_neighbors(rows, removed[members])
+            for row in np.flatnonzero(distances < _SURROUNDING_SHARE * novelties[members[nearest]]):
+                matches[int(row)] = self._create_match(
+                    indices[members[nearest[row]]], distances[row]
+                )
+        return matches
+
+    def _create_match(self, index: int, distance: float) -> Match:
+        station_id = self._removals[self._owners[index]].station_id
+        return Match(int(self._vector_ids[index]), station_id, float(distance))

@@ -85,6 +85,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [The removal guard](removal-guard.md)
 - [Images at the station](images.md)
 - [A removal whose list of rows does not arrive](missing-lists-in-outages.md)
+- [The guard follows positions and digests](removal-positions.md)
 - [One grow-only set of removals](removal-set.md)
 - [Earlier near copies of removed rows](earlier-copies.md)
 - [Bounded retractions](bounded-retractions.md)

@@ -1,5 +1,7 @@
 # A removal whose list of rows does not arrive
 
+Release 0.7.0 replaced the 15 minutes with [ranges in the head](removal-positions.md).
+
 ## The problem
 
 A signed head names a removal a moment before its list of rows arrives. The guard's first version

@@ -145,3 +145,9 @@ def test_a_node_that_lacks_a_removals_rows_marks_every_patch():
     assert list_marked(create_removals(10, 10, [])) == [0]
     assert list_marked(create_removals(10, 11, [2])) == [0, 1, 3]
     assert list_marked(create_removals(11, 12, [2])) == list_marked(None) == [0, 1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a head has room for 4 KiB of ranges")
+def test_a_head_names_the_rows_of_a_large_withdrawal():
+    ranges = IdRanges.from_ids(np.random.default_rng(0).choice(100_000, 10_000, replace=False))
+    assert decode_notices(encode_notices([RemovalNotice(0, 0, ranges.encode())], "0"), "0")

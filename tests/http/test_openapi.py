@@ -66,7 +66,10 @@ class ApiCaller:
         if response.status == 200:
             described = operation["responses"]["200"]
             self.succeeded_ids.add(operation_id)
-        assert all(name in response.headers for name in described.get("headers", {}))
+        optional_names = {"Refbank-Removal-Revision", "Refbank-Removed-Count"}  # after a removal
+        assert all(
+            n in response.headers for n in described.get("headers", {}).keys() - optional_names
+        )
         media_type = response.headers.get_content_type()
         schema = described["content"][media_type]["schema"]
         if media_type != "application/json":

@@ -9,6 +9,7 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -18,9 +19,15 @@ from refbank import Client
 from refbank.deployment.topology import NodeSpec
 from refbank.errors import UnavailableError
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE, hold_failpoint
-from refbank.protocol.heads import read_statement
+from refbank.protocol.heads import HeadStatement, read_statement
+from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.messages import PartTypeSettings
-from refbank.protocol.removed_rows import HeadRemovals
+from refbank.protocol.removed_rows import (
+    HeadRemovals,
+    RemovalPosition,
+    RemovedRowsStatement,
+    sign_removed_rows,
+)
 from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.protocol.withdrawals import RowSelection
@@ -30,6 +37,7 @@ from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.replicas import Replicas
 from refbank.scoring.remote.scorer import RemoteScorer
 from refbank.station.inspection import removal_tracker, scoring_paths
+from refbank.station.inspection.position_marker import write_position_marker
 from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.replica.source import ClientSource
@@ -386,7 +394,19 @@ def test_a_pass_on_the_cluster_needs_the_removals_that_its_node_knows(
         wait_until(lambda: line.is_defect_refused(station))
 
 
-@pytest.mark.parametrize("fault", ["full disk", "corrupt file"])
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "full disk",
+        "corrupt file",
+        pytest.param(
+            "failed disk",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the disk takes no record"
+            ),
+        ),
+    ],
+)
 def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatch, fault):
     def fail_write(*_):
         raise OSError(errno.ENOSPC, "No space left on device")
@@ -394,7 +414,9 @@ def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatc
     line, options = private_line, {"scoring": "local", "trust_stored_version": True}
     with line.hold_merges():
         with line.open_ready_station(**options) as station:
-            if fault == "full disk":
+            if fault == "failed disk":
+                monkeypatch.setattr(removal_tracker, "write_position_marker", fail_write)
+            if fault != "corrupt file":
                 monkeypatch.setattr(removal_tracker, "write_state_file", fail_write)
             line.remove_defect()
             wait_until(lambda: line.is_defect_refused(station))
@@ -405,7 +427,10 @@ def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatc
             path = station._components.directory / removal_tracker.REMOVED_ROWS_FILE_NAME
             path.write_bytes(b"corrupt")
         with line.open_station(**options) as station:
-            wait_until(lambda: lacks_list(station.inspect_part(line.defect)))
+            wait_until(
+                lambda: lacks_list(v := station.inspect_part(line.defect)) or v.outcome == "pass"
+            )
+            assert lacks_list(station.inspect_part(line.defect))
             for index in range(line.cluster.node_count):
                 line.cluster.start_node(index)
             wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
@@ -514,3 +539,31 @@ def test_a_score_keeps_its_distance_and_marks_the_removed_rows(line, monkeypatch
         wait_until(lambda: list_marked(without_removed_rows=True) == [])
     monkeypatch.undo()
     wait_until(lambda: list_marked() == list_marked(top_count=1) == [])
+
+
+def test_a_lagging_node_does_not_lower_the_position_that_a_restart_requires(tmp_path):
+    bank = SimpleNamespace(part_type="door", part_type_id="door")
+    head = HeadStatement(
+        cluster=None,
+        part_type=bank,
+        version=5,
+        digest="d",
+        retracted_version=5,
+        epoch="0",
+        removal_revision=60,
+    )
+    position = RemovalPosition.from_head(head)
+    write_position_marker(tmp_path, replace(position, revision=100))
+    tracker = RemovalTracker(tmp_path, bank, SimpleNamespace(identity=None), lambda _: None)
+    with contextlib.closing(tracker):
+        tracker.trust_stored_list()
+        for revision, is_missing in (60, True), (100, False):
+            tracker.observe_head(replace(head, removal_revision=revision))
+            ranges = IdRanges.from_ids([revision])
+            statement = RemovedRowsStatement(
+                position=replace(position, revision=revision),
+                digest=ranges.digest,
+                clean_version=None,
+            )
+            tracker._add_list(sign_removed_rows([], statement), ranges)
+            assert (tracker.describe_missing_list(5, 0.0) is not None) == is_missing

@@ -264,8 +264,12 @@ class RemovalTracker:
     def _add_requirement(self, removals: HeadRemovals) -> None:
         """The caller holds the lock."""
         new = removals.position
-        old = self._required.get(new.lineage)
-        if not self._rows.has_removals(new) and not (old and new.is_reached_by(old.position)):
+        old = item.position if (item := self._required.get(new.lineage)) else None
+        is_newer = old is None or (new.revision, new.retracted_version) > (
+            old.revision,
+            old.retracted_version,
+        )
+        if is_newer and not self._rows.has_removals(new):
             self._required = self._required | {new.lineage: removals}
             self._required_at, self._is_dirty = time.monotonic(), True
 

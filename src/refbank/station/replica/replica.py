@@ -493,8 +493,12 @@ class StationReplica:
 
     def _needs_ancestry_check(self, notice: HeadNotice) -> bool:
         version, digest = self._get_own_version()
-        is_new = notice.version >= max(version, 1) and notice.digest != digest
-        return is_new and not notice.is_confirmed
+        if notice.version < max(version, 1) or notice.digest == digest:
+            return False
+        # A voter that is cut off still confirms the version that a quorum had before a rollback.
+        own_time, new_time = map(self.get_confirmation_time, (digest, notice.digest))
+        is_outdated = own_time is not None and (new_time is None or new_time < own_time)
+        return is_outdated or not notice.is_confirmed
 
     async def _check_ancestry(self, notice: HeadNotice) -> None:
         """Raise unless the notice's version descends from the station's."""

@@ -1,0 +1,68 @@
+# The guard follows positions and digests
+
+## The problem
+
+Independent testers made 0.6.0 pass a removed defect in five ways: after a reconnection (S2, S3), for 15
+minutes of an outage (K3), after a full disk (T4), and on a lost version with a higher number (K87). In
+each, a timer stood for "the list is current", or a number for "this version descends from that one".
+This replaces the choice in [missing-lists-in-outages.md](missing-lists-in-outages.md).
+
+## The rule
+
+A part passes only if the station's rows reach every removal position that it has heard of. No timer
+permits a pass. The one that remains, 5 s, bounds how long a part waits before it is refused.
+
+## How a station gets the rows in an outage
+
+| Option | Result |
+| --- | --- |
+| Refuse at once, with no other change | Safe, but an outage that begins between a head and its list stops a plant (K57) |
+| One range that covers the removal's rows | Always fits, but refuses good parts, and could not join the permanent union |
+| A node withholds a head until it has the list | The station then passes the defect without knowing of it |
+| The head has the exact ranges of the last transactions | Chosen |
+
+The marker's value holds the last 16 transactions, within 4 KiB of compressed ranges. Each names the
+position before it, so a station sees a gap. That needs a condition on the marker, which concurrent
+removals of one part type now contend for. A lock on each node and a retry of only the transaction keep
+that linear. The nodes copy the encoded bytes into the head: a seal covers the statement, and two builds
+of zlib need not compress alike.
+
+A wrong guess: the first design also required the head's `retracted_version`. A merge raises that without a
+new removal, so an outage just after a merge would have stopped the line. The version that publishes a
+contribution always applies its removals, so a merge adds no row that any version holds.
+
+What remains of K57: a removal of about 2,000 scattered ranges or more, or one that is acknowledged beside
+a node of 0.6.0, has no notice. If an outage withholds its list, no part passes until the link returns.
+
+## What a scoring node says
+
+Each reply and each route names the node's position. That is not signed, so a station does not store it:
+one wrong node could stop it for good. It binds that verdict, and others until the next completed poll.
+
+Callers without a `Station` get marks. Dropping the removed rows from their search was rejected, because a
+version's distances are promised to be exact. A new field in the `.npy` records would break programs that
+read 12 bytes a patch, so only a caller that asks gets it, and the others get a count in a header.
+
+## Ancestry
+
+| Option | Result |
+| --- | --- |
+| Ask a quorum before each switch | A burst at the voters for each version, and no switch in an outage |
+| `get_manifest(version)` | Any node answers it, also the one with the lost version |
+| The confirmation names a digest; otherwise follow `previous_digest`; otherwise poll once more | Chosen. The usual case needs no further request |
+
+The guard itself no longer trusts `clean_version`. It always looks up the nearest rows. For patches that a
+search mode omits, a replica looks at its own rows, and a station on the cluster searches again until a
+background read from a quorum has named that digest.
+
+A station that scores on the cluster, or that restarts without a quorum, can still be given a lost version by
+its plant's node. Refusing every version that no quorum has named would stop those stations in each outage.
+The guard applies to that version by vector ID, which `test_a_lost_version_of_a_plants_node_...[cluster]` shows.
+
+## A full disk
+
+A reserve file can be taken by the program that has filled the disk, and an overwrite needs space on a
+copy-on-write file system. Deleting the list would lose the removals that it holds for a restore. So the
+position is in the name of an empty file, which is renamed before each write of the list. That also
+exposes a corrupt list. A disk that hangs or is read-only takes no record at all; that remains, for a
+station with `trust_stored_version`.

@@ -21,6 +21,7 @@ from refbank.errors import AuthenticationError, UnavailableError
 from refbank.server.config import BOOTSTRAP_MARKER_NAME, read_node_config
 from refbank.storage.directories import LocalDirectory
 from refbank.testing.faults import audit
+from refbank.testing.faults.copy_waits import waive_discarded_stations
 from refbank.testing.faults.disk_faults import replace_content, restart_with_empty_disks
 from refbank.testing.faults.membership_faults import add_plant_nodes
 from refbank.testing.faults.part_types import PART_TYPES
@@ -243,6 +244,7 @@ def restore_with_surviving_nodes(testbed: FaultTestbed) -> None:
         testbed.start_plants()
         for index in indices:
             _expect_adoption(testbed, index, issued.token)
+        waive_discarded_stations(testbed)
         testbed.expect_publishing()
 
         testbed.kill_nodes([late_index])

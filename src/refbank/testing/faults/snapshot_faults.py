@@ -14,6 +14,7 @@ from refbank.client.sync_client import Client
 from refbank.protocol.ledger import Receipt
 from refbank.station import Station
 from refbank.testing.faults import audit
+from refbank.testing.faults.copy_waits import waive_discarded_stations
 from refbank.testing.faults.disk_faults import replace_content
 from refbank.testing.faults.identity_faults import create_unrecorded_client, delete_sqlite_files
 from refbank.testing.faults.metadata_faults import run_recovery
@@ -251,6 +252,7 @@ def _restore_all_nodes(
                 testbed, client, earlier_versions, versions, started_at, failpoint_name
             )
         testbed.start_plants()
+        waive_discarded_stations(testbed)
         for receipt in (witness.receipt for witness in witnesses):
             client.wait_until_retracted(
                 receipt.part_type, receipt.contribution_id, _TIMEOUT_SECONDS

@@ -18,6 +18,7 @@ from refbank.errors import InvalidInputError
 from refbank.formats import decode_record
 from refbank.protocol.channels import ChannelState, VersionPointer
 from refbank.protocol.copy_waits import HolderNode
+from refbank.protocol.heads import SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
 from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
@@ -49,6 +50,7 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     channel: ChannelState = ChannelState()  # Its `stable` is at most `version`.
     # The blob digest of the `stable` whose shards have been copied, unless that is the head.
     copied_stable_digest: str | None = None
+    signed_head: SignedHead | None = None  # It proves a rollback to a cluster that lacks it.
 
     @property
     def has_decisions(self) -> bool:

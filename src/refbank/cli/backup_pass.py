@@ -25,6 +25,7 @@ from refbank.banks.backup import (
     list_entry_blobs,
     open_backup_blobs,
     prune_deleted_entries,
+    read_backup_index,
     write_backup_index,
 )
 from refbank.banks.backup_decisions import delete_decision_files, list_decision_files, read_backup
@@ -52,6 +53,7 @@ from refbank.protocol.backups import BackupConfirmation, StorePosition, format_h
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.copy_waits import HolderNode
+from refbank.protocol.heads import read_statement
 from refbank.protocol.identity import (
     ClusterIdentity,
     classify_cluster,
@@ -367,6 +369,7 @@ class BackupPass:
             copied_stable_digest=stable.blob_digest if stable and is_separate else None,
             digest=head.digest if head else None,
             removals=tuple(removals),
+            signed_head=self.client.get_signed_head(part_type.name) if head else None,
         )
         if stored is not None and entry.version < stored.version:
             raise UnavailableError(f"part_type={part_type.name!r} changed during the backup; retry")
@@ -496,6 +499,17 @@ class BackupPass:
             message = f"the backup is complete, but the status does not show that: {error}"
             print(f"warning: {message}", file=sys.stderr)
 
+    def _present_heads(self) -> None:
+        """Be a witness: a cluster that has gone back in time unnoticed stops publishing."""
+        entries = (
+            read_backup_index(self.directory).entries if has_backup_index(self.directory) else ()
+        )
+        cluster_id = get_cluster_id(self.client.get_cluster_identity())
+        for head in filter(None, (entry.signed_head for entry in entries)):
+            if get_cluster_id((statement := read_statement(head)).cluster) == cluster_id:
+                with contextlib.suppress(NotFoundError):  # The part type is deleted.
+                    self.client.check_signed_head(statement.part_type.name, head)
+
     def update_backup(self) -> BackupIndex:
         """An interruption at any point leaves a backup that is as complete as before."""
         position, tombstones = self._begin_backup(), tuple(self.client.list_deleted_part_types())
@@ -504,7 +518,10 @@ class BackupPass:
         while True:
             try:
                 return self._write_index(tombstones, pruned_ids, position)
-            except RefbankError:
+            except RefbankError as error:
+                if isinstance(error, ConflictError):
+                    with contextlib.suppress(RefbankError):  # The refusal is the better message.
+                        self._present_heads()
                 # A deletion can fail any step. The next attempt reuses the copied blobs.
                 earlier, tombstones = tombstones, tuple(self.client.list_deleted_part_types())
                 if tombstones == earlier:

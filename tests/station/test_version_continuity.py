@@ -16,7 +16,10 @@ from refbank.concurrency import run_coroutine
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.heads import SignedHead, read_statement
 from refbank.testing import LocalCluster
+from refbank.testing.backup_follower import run_backup_follower
+from refbank.testing.faults.identity_faults import reinstall_storage_nodes
 
+from .test_copy_waits import run_command
 from .test_restores import clusters, take_snapshot  # noqa: F401
 
 LEAD_SECONDS = 30 * 86_400
@@ -221,3 +224,40 @@ def test_a_head_that_the_backups_key_has_signed_suspends_stable(clientless_line,
     token = line.client.create_credential("station", "s9").token
     clusters._cluster.create_client(token).check_signed_head(line.part_type, head)
     assert line.client.get_channel(line.part_type).is_suspended
+
+
+def test_a_running_station_corrects_the_order_of_two_restores(clientless_line, tmp_path):
+    def restore_backup():
+        reinstall_storage_nodes(cluster, [0])
+        cluster.start_node(0)
+        cluster.wait_until_ready()
+        run_command(cluster, "restore", tmp_path / "backup", "--keep-credentials")
+        line.client = cluster.create_client()
+
+    line = clientless_line
+    with LocalCluster(tmp_path / "cluster", 1) as cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        line.publish_vectors(line.sample_patches(2000))
+        run_command(cluster, "backup", tmp_path / "backup")
+        restore_backup()
+        statement = read_statement(line.client.get_signed_head(line.part_type))
+        restored_at_ms = int(1000 * (time.time() + LEAD_SECONDS))
+        sibling = replace(statement.cluster, cluster_id="sibling", restored_at_ms=restored_at_ms)
+        present_statement(line, replace(statement, cluster=sibling, version=1))
+        with line.open_station(client=cluster.create_client()) as station:
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+            lost_version = wait_for_pass(line, station)
+            restore_backup()
+            assert wait_for_pass(line, station) > lost_version
+
+
+def test_a_backup_follower_proves_a_rollback(clientless_line, etcd_cluster, tmp_path):
+    line, cluster = clientless_line, etcd_cluster
+    take_snapshot(cluster, tmp_path / "snapshot")
+    line.publish_vectors(line.sample_patches(1, offset=3))
+    with run_backup_follower(tmp_path / "backup", cluster.client_config_path):
+        load_snapshot(cluster, tmp_path / "snapshot")
+        line.wait_until(
+            lambda: "cluster_rolled_back" in {p.kind for p in line.client.get_status().problems}
+        )

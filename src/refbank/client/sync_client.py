@@ -81,6 +81,7 @@ class Client:
     ) -> None:
         self._async_client = AsyncClient(endpoints, token, ca_certificate=ca_certificate, site=site)
         self._token, self._process_id, self.site = token.strip(), os.getpid(), site
+        self._endpoints, self._ca_certificate = endpoints, ca_certificate
         self._waiting_thread_ids: set[int] = set()
         self._loop = create_event_loop()
         self._thread = threading.Thread(
@@ -96,6 +97,12 @@ class Client:
     @classmethod
     def from_config(cls, path: Path | str) -> Self:
         return cls(**msgspec.structs.asdict(read_config_file(Path(path), ClientConfig)))
+
+    def create_unbound_client(self) -> Client:
+        """Return a client with the same settings, which accepts whichever cluster answers."""
+        return Client(
+            self._endpoints, self._token, ca_certificate=self._ca_certificate, site=self.site
+        )
 
     def __enter__(self) -> Self:
         return self

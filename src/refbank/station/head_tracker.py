@@ -16,7 +16,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from refbank.client.sync_client import Client
-from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.errors import ForeignClusterError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.copy_waits import format_epoch_id
 from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
@@ -310,6 +310,8 @@ class HeadTracker:
             except Exception as error:  # The thread must outlive any failure.
                 logger.info("the station's signed head is not checked: %r", error)
                 has_failed = True
+                if isinstance(error, ForeignClusterError) and not self._is_stopping:
+                    self._present_to_refused_cluster()
         if not has_failed:  # A closed station must know the holders that have joined meanwhile.
             with self._update_lock, contextlib.suppress(RefbankError):
                 newest = (
@@ -407,13 +409,21 @@ class HeadTracker:
         except (RefbankError, OSError) as error:
             logger.info("the signed removals are not stored: %r", error)
 
-    def _check_cluster(self, timeout_seconds: float) -> None:
+    def _present_to_sibling(self, client: Client, timeout_seconds: float) -> None:
         """Clocks order two restores of one backup. A presented head corrects a wrong order."""
-        if self._binding.may_be_later(self._client.get_cluster_identity()):
+        if self._binding.may_be_later(client.get_cluster_identity()):
             for head in self._heads[-1:]:
-                self._client.check_signed_head(
-                    self._part_type, head, timeout_seconds=timeout_seconds
-                )
+                client.check_signed_head(self._part_type, head, timeout_seconds=timeout_seconds)
+
+    def _present_to_refused_cluster(self) -> None:
+        """The station's client sends nothing to a cluster that seems to precede its own."""
+        if (identity := self._binding.identity) is not None and identity.ancestors:
+            with contextlib.suppress(RefbankError), self._client.create_unbound_client() as client:
+                client.fetch_cluster_identity(timeout_seconds=_TIMEOUT_SECONDS)
+                self._present_to_sibling(client, _TIMEOUT_SECONDS)
+
+    def _check_cluster(self, timeout_seconds: float) -> None:
+        self._present_to_sibling(self._client, timeout_seconds)
         self._binding.check_cluster(timeout_seconds)
 
     def _record_head(

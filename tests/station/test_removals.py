@@ -509,12 +509,32 @@ def test_administrators_withdrawal_covers_a_late_upload(line, monkeypatch, arriv
     assert count_bank_rows(line, part) == [0]
 
 
-@pytest.mark.xfail(strict=True, reason="the withdrawal existed only on the lost disk")
-def test_old_disk_does_not_send_a_batch_that_was_withdrawn_in_an_outage(line):
+def test_a_withdrawal_in_an_outage_reaches_the_cluster_before_the_next_sync(line):
     with line.open_station() as station:
         batch_id = station.add_approved_patches(create_part(0))
         save_database(line)
+        assert station.withdraw_batch(batch_id, timeout_seconds=0) == []
+        line.wait_until(
+            lambda: line.client.list_station_reviews(line.part_type, "s1").withdrawn_approvals
+        )
+    with line.open_station(directory_name="old") as station:
+        assert line.sync_station(station) == []
+
+
+@pytest.mark.xfail(strict=True, reason="the withdrawal existed only on the lost disk")
+def test_old_disk_does_not_send_a_batch_that_was_withdrawn_in_an_outage(
+    private_cluster, private_line
+):
+    (line := private_line).create_part_type()
+    with private_cluster.create_client() as client, line.open_station(client=client) as station:
+        batch_id = station.add_approved_patches(create_part(0))
+        save_database(line)
+        for index in range(private_cluster.node_count):
+            private_cluster.stop_node(index)
         station.withdraw_batch(batch_id, timeout_seconds=0)
+    for index in range(private_cluster.node_count):
+        private_cluster.start_node(index)
+    private_cluster.wait_until_ready()
     with line.open_station(directory_name="old") as station:
         assert line.sync_station(station) == []
 

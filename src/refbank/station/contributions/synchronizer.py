@@ -193,6 +193,7 @@ class Synchronizer:
             contribution_ids = self._withdraw_rows(bank, delivery, batch_id)
         except (UnavailableError, ConflictError) as error:  # The latter during an upgrade.
             if not may_be_uploaded:
+                delivery.withdrawals.announce_after_outage(batch_id)
                 return []
             raise UnavailableError(
                 f"batch_id={batch_id} is withdrawn at the station, but its rows may stay in the "

@@ -285,6 +285,8 @@ def test_only_the_copies_that_the_reviewer_has_seen_are_kept(bank, shared_cluste
         shared_cluster.create_client().keep_near_copies(bank.name, copy_id, reason="an edge")
     assert bank.client.keep_near_copies(bank.name, copy_id, reason="an edge") == [seen]
     assert bank.client.list_near_copies(bank.name) == [unseen]
+    with pytest.raises(ConflictError, match="has grown"):  # a repetition of the first decision
+        shared_cluster.create_client().keep_near_copies(bank.name, copy_id, reason="an edge")
     options = {"reason": "another edge", "vector_ids": [unseen.vector_id]}
     assert shared_cluster.create_client().keep_near_copies(bank.name, copy_id, **options)
     entries = bank.client.list_audit_entries(bank.name, action="kept_copies")

@@ -18,7 +18,7 @@ from refbank.cli.options import (
     open_client,
 )
 from refbank.cli.output import print_json, print_records
-from refbank.cli.selection import OptionalPartTypeArgument
+from refbank.cli.selection import OptionalPartTypeArgument, YesOption, confirm_action, print_preview
 from refbank.client.sync_client import Client
 from refbank.errors import RefbankError
 from refbank.protocol.reviews import NearCopy
@@ -76,11 +76,17 @@ def keep_near_copies(
             help="The rows that you have reviewed.", show_default="all, unless the list has grown"
         ),
     ] = None,
+    yes: YesOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
 ) -> None:
     """Record that a contribution's near copies are normal. Parts may then pass on them."""
     with open_client(config) as client:
+        if not vector_ids and not yes and sys.stdin.isatty():
+            listed = client.list_near_copies(part_type)  # The client then names these.
+            if own := [(part_type, c) for c in listed if c.contribution_id == contribution_id]:
+                print_preview(_print_copies, own, as_json)
+                confirm_action(f"keep these {len(own)} rows")
         copies = client.keep_near_copies(
             part_type, contribution_id, reason=reason, vector_ids=vector_ids or None
         )

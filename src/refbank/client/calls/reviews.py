@@ -100,7 +100,7 @@ class ReviewCalls(LedgerCalls):
         """Record that the contribution's listed near copies are normal, and return them.
 
         `vector_ids` defaults to those that this client has last listed. If it has listed none of
-        them, all are kept, or ConflictError is raised if their list has ever grown.
+        them, all are kept, or ConflictError is raised if their list has grown.
         """
         if vector_ids is None:
             listed = self._listed_copies.get(part_type, ())

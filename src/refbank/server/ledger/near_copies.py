@@ -31,14 +31,19 @@ class CopyRecords:
     def __init__(self, history: History, unpublished: Iterable[LedgerRecord]) -> None:
         self._history = history
         self.listed = defaultdict[str, dict[int, StoredCopy]](dict)  # by row index
-        self.listing_times = defaultdict[str, set[float]](set)  # one for each search that added any
+        self.listed_at = defaultdict[str, dict[int, float]](dict)  # It identifies a row's search.
+        self.decisions = defaultdict[str, set[tuple[str, str | None]]](set)  # authors and reasons
         self.kept = defaultdict[str, set[int]](set)
         for record in history.records.compute_latest(unpublished).values():
             if isinstance(value := record.value, StoredCopies):
                 self.listed[value.contribution_id] |= {c.row_index: c for c in value.copies}
-                self.listing_times[value.contribution_id].add(record.created_at)
+                for copy in value.copies:
+                    self.listed_at[value.contribution_id].setdefault(
+                        copy.row_index, record.created_at
+                    )
             elif isinstance(value, KeptCopies):
                 self.kept[value.contribution_id].update(value.row_indices)
+                self.decisions[value.contribution_id].add((record.author, record.reason))
 
     def find_first_ids(self, contribution_ids: Iterable[str]) -> dict[str, int]:
         """Omit the contributions that no version lists, as after a restore."""

@@ -222,7 +222,8 @@ class EarlierCopies:
     ) -> list[NearCopy]:
         """Record that the contribution's listed `vector_ids` are normal, and return them.
 
-        None stands for all, if one search has listed them: each listing then had all or none.
+        None stands for all, if one search has listed them, so that each listing had all or none,
+        and if the call does not repeat an earlier one.
         """
         await FeatureLevel(archive.coordinator).require_level(FEATURE_LEVEL_0_7, "keep near copies")
         view = await CopyView.read_from_quorum(archive)
@@ -234,7 +235,10 @@ class EarlierCopies:
         copies = [copy for copy in stored if copy.contribution_id == contribution_id]
         if vector_ids is not None:
             copies = [copy for copy in copies if copy.vector_id in vector_ids]
-        elif copies and len(view.records.listing_times[contribution_id]) > 1:
+        elif copies and (
+            len({view.records.listed_at[contribution_id][copy.row_index] for copy in copies}) > 1
+            or (author, reason) in view.records.decisions[contribution_id]
+        ):
             raise ConflictError(
                 f"the list of near copies in {contribution_id=} has grown, so you may not have "
                 f"seen all {len(copies)}; list them again, and name the vector IDs to keep"

@@ -35,3 +35,32 @@ Of four copies, the first list often has three, and the last appears after their
 magnetic tiles, against 60 images, four removals of good images listed nothing. Of 15 defective images, a second image with
 noise of 0.5 gray levels was listed for 11, and with 2 gray levels for 6. The four that were missed both times scored 3.8
 to 5.1, within the range of good parts (4.3 to 6.2). Real second exposures were not measured.
+
+## Storing and guarding the list
+
+The first two choices above failed: [later removals emptied the computed list](bugs/removed-copies-limited-by-caps.md), and a
+listed copy kept passing its defect until someone acted.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Where is the list? | A key in the metadata store, which no backup has; or ledger records | Records, each with its own key. Listed and kept rows are two sets that only grow, so restores and stations unite them |
+| How does the guard get it? | In the removed ranges, which stations keep for good, so nothing could be kept; or beside them | Beside them. The guard ignores the listed rows that are not kept |
+| Which removed rows count? | Higher caps; or all outliers | All. A node scans each row once and stores the outliers' IDs. On the tiles, 1.9% are outliers; above 32 MiB of them, each screening reads them again |
+| The removing station's own copies? | Left to its `suspect_batch_ids`, which no reviewer sees; or listed | Listed, if an earlier version has them |
+
+Guarding the outliers' copies was not enough on real features: the patches around the defect in the same image are no
+outliers, and cover it too. So a contribution with a copy also has those rows listed that are nearer to the removed row
+than a share of that row's distance to the other contributions. `benchmarks.verdicts.near_copies` ran three splits by physical
+tile, with 240 approved images, and with copies whose features have 2% noise:
+
+| Share | Copied defects that pass, of 17 | Rows listed | Good parts refused, of 1,353 |
+| --- | --- | --- | --- |
+| No guard | 17 | | 0 |
+| Outliers only | 11 | 103 to 490 | 0 |
+| 0.7 | 1 | 214 to 967 | 0 |
+| 0.8 | 1 | 268 to 1,113 | 0 |
+| **0.9** | 0 | 349 to 1,331 | 0 |
+
+Retracting half of the healthy uploads as well listed 7 to 75 more rows at 0.9, and refused no good part. The share was chosen on
+these same splits. A first version compared the live sample only with the outliers, and missed a copy on a small bank,
+whose neighboring patch made it look normal; the scan now also keeps the removed rows that have a twin in the sample.

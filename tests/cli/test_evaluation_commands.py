@@ -78,7 +78,7 @@ def test_a_part_is_added_once_and_removed_with_its_reason(
     assert admin_client.list_evaluation_parts(name) == [part]
     assert PART_ID in admin_cli.read_text("evaluation-set", "list", name)
     for changes in ({"patches": patches + 1}, {"label": "good", "defect_class": None}):
-        with pytest.raises(errors.ConflictError, match="remove it first"):
+        with pytest.raises(errors.ConflictError, match="under another part_id"):
             admin_client.add_evaluation_part(name, **({"patches": patches} | options | changes))
     with pytest.raises(errors.InvalidInputError, match="has no good part"):
         admin_client.evaluate_version(name)
@@ -89,7 +89,8 @@ def test_a_part_is_added_once_and_removed_with_its_reason(
     admin_cli.read_text("evaluation-set", "remove", name, PART_ID, "--reason", "mislabelled")
     command = "evaluation-set", "remove", name, PART_ID, "--reason", "mislabelled"
     assert "has no part_id" in admin_cli.read_error(*command)
-    (entry,) = admin_client.list_audit_entries(name)
+    addition, entry = admin_client.list_audit_entries(name)
+    assert PART_ID in addition.description
     assert (entry.action, entry.reason) == ("evaluation_part_removal", "mislabelled")
     assert admin_client.list_evaluation_parts(name) == []
     assert admin_client.add_evaluation_part(name, patches + 1, **options).digest != part.digest

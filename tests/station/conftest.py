@@ -137,3 +137,10 @@ def private_line(private_cluster, tmp_path):
 def clientless_line(tmp_path):
     """The test sets `client`."""
     return Line(None, tmp_path)
+
+
+@pytest.fixture
+def without_registration(monkeypatch):
+    """The cluster learns of no known defect before a sync, so only the station's check applies."""
+    name = "refbank.station.inspection.defect_registration.DefectRegistrar.register_new_defects"
+    monkeypatch.setattr(name, lambda *_: None)

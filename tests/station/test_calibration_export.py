@@ -163,6 +163,7 @@ def test_an_export_with_the_most_and_widest_defects_can_be_read(line, export_pat
         assert [item[0] for item in export.read_defects()] == defect_ids
 
 
+@pytest.mark.usefixtures("without_registration")
 def test_known_defect_that_passes_by_now_still_stops_passes(line, export_path):
     part, defect = line.export_bank()[:20], line.sample_patches(20)
     defect[0, 5] = 1

@@ -140,6 +140,23 @@ def test_a_station_stays_on_stable_while_it_syncs_against_the_head(line_on_each_
         assert wait_for_verdict(station, novel, second).score < 0.1
 
 
+def test_the_status_lists_the_options_that_turn_a_protection_off(line):
+    def find_message():
+        key = "station_protection_off", f"{line.part_type}/s1"
+        problems = line.client.get_status().problems
+        return next((p.message for p in problems if (p.kind, p.subject) == key), "")
+
+    start_manual_line(line)
+    version = line.publish_vectors(line.sample_patches(50))
+    with open_calibrated_station(line, channel="latest", trust_stored_version=True) as station:
+        wait_for_verdict(station, line.sample_patches(20), version)
+        options = {"allow_young_bank": True, "exclude_outliers": False}
+        station.calibrate_threshold(line.sample_parts(30), 0.05, **options)
+        expected = "exclude_outliers=False, trust_stored_version=True, channel=latest"
+        wait_until(lambda: expected in find_message())
+    wait_until(lambda: not find_message())
+
+
 def test_a_station_above_its_channel_keeps_its_version(line_on_each_path):
     line = line_on_each_path
     first = start_manual_line(line)

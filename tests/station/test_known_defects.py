@@ -56,7 +56,7 @@ class Scene:
 
 
 @pytest.fixture
-def scene(line_on_each_path):
+def scene(line_on_each_path, without_registration):
     return Scene(line_on_each_path)
 
 

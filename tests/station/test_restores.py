@@ -889,6 +889,7 @@ def test_a_rejected_upload_is_held_again_after_a_restore(clientless_line, cluste
     assert "may have been rejected" in resent.reason
 
 
+@pytest.mark.usefixtures("without_registration")
 def test_an_override_ends_if_a_restore_has_lost_the_covering_row(clientless_line, clusters):
     line, defect = clientless_line, clientless_line.export_bank()[:20]
     defect[0, 2] = 0.5

@@ -119,6 +119,8 @@ def test_known_defects_are_added_overridden_and_removed(calibrated_service, line
     call, path = calibrated_service.call, "/v1/known-defects/{defect_id}"
     call(path, encode_npy(line.export_bank()[:20]), defect_id="none", status=400)
     call(path, encode_npy(defect := line.sample_patches(20, offset=1)), defect_id="dent")
+    (registered,) = line.client.list_registered_defects(line.part_type)
+    line.client.dismiss_defect(line.part_type, registered.station_id, "dent", reason="no gate")
     line.publish_vectors(defect)
     line.wait_until(lambda: call("/v1/inspect", encode_npy(defect))["outcome"] != "fail")
     assert call("/v1/state")["blocking_defect_ids"] == ["dent"]

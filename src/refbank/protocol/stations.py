@@ -26,6 +26,7 @@ _Version = Annotated[int, Meta(ge=0, le=MAX_SEQUENCE)]
 _Name = Annotated[str, Meta(pattern="^[A-Za-z0-9._-]{1,64}$")]
 _SessionId = Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]
 _Share = Annotated[float, Meta(ge=0, le=1)]
+_Option = Annotated[str, Meta(pattern=r"^[\w=]{1,64}$")]
 _Reason = Annotated[str, Meta(max_length=MAX_REASON_LENGTH)]
 
 
@@ -84,6 +85,8 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     passing_defects: Annotated[
         tuple[ReportedDefect, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)
     ] = ()
+    # Its options that turn a protection off, such as "exclude_outliers=False".
+    unsafe_options: Annotated[tuple[_Option, ...], Meta(max_length=8)] = ()
     sync: SyncStatus = SyncStatus()
     release: Annotated[str, Meta(max_length=64)] | None = None  # None up to release 0.5.0
     lists_itself: bool = False  # as a holder of copies; the collector lists a station of 0.6.0

@@ -95,6 +95,23 @@ def _find_defect_problems(part_type: str, received: ReceivedReport) -> Iterator[
             )
 
 
+def _find_option_problems(
+    part_type: str, received: ReceivedReport, stable_version: int | None
+) -> Iterator[Problem]:
+    """`latest` counts only while it gives the station a version that `stable` lacks."""
+    report, options = received.report, list(received.report.unsafe_options)
+    if report.channel == "latest" and stable_version and (report.version or 0) > stable_version:
+        options.append("channel=latest")
+    if options and not report.is_closed:
+        yield Problem(
+            kind="station_protection_off",
+            subject=f"{part_type}/{received.station_id}",
+            message=f"Station {received.station_id} runs {part_type} with {', '.join(options)}, so "
+            "it may pass defects that the defaults stop. Unless that is still intended, calibrate "
+            "or open it without these options.",
+        )
+
+
 def _find_sync_problems(part_type: str, received: ReceivedReport) -> Iterator[Problem]:
     subject, sync = f"{part_type}/{received.station_id}", received.report.sync
     if sync.failure_count >= MIN_REPORTED_SYNC_FAILURE_COUNT:
@@ -204,6 +221,7 @@ def _find_reported_problems(
             "sizes, since it is from a release before 0.7.0 or from arrays. So a frame that is cut "
             "short, blurred or of another bit depth can pass. Calibrate it again on images.",
         )
+    yield from _find_option_problems(part_type, received, stable_version)
     yield from _find_defect_problems(part_type, received)
     yield from _find_sync_problems(part_type, received)
     if received.report.has_shift:

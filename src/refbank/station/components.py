@@ -181,6 +181,7 @@ class Components:
             )
             self.sync_monitor = SyncMonitor(directory, self.reports.request_report)
             self.state_reader = StateReader(
+                options=options,
                 station_id=station_id,
                 audit=self.audit,
                 bank=self.bank,

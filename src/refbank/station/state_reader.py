@@ -31,6 +31,7 @@ from refbank.station.inspection.outcome_window import OutcomeWindow
 from refbank.station.inspection.part_monitor import PartMonitor
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
+from refbank.station.options import StationOptions
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.reports import ReportSender, add_tallies, truncate_report
 from refbank.station.results import HeldUpload, StationState
@@ -53,6 +54,7 @@ class StateReader:
     images: ImageInput
     known_defects: KnownDefects
     monitor: PartMonitor
+    options: StationOptions
     outcomes: OutcomeWindow
     paths: ScoringPaths
     reference_set: ReferenceSet
@@ -67,6 +69,15 @@ class StateReader:
     def _needs_recalibration(self) -> bool:
         threshold = self.calibrator.threshold
         return threshold is not None and threshold.needs_recalibration
+
+    def _list_unsafe_options(self) -> tuple[str, ...]:
+        threshold = self.calibrator.threshold
+        states = {
+            "exclude_outliers=False": threshold and not threshold.calibration.exclude_outliers,
+            "trust_stored_version=True": self.options.trust_stored_version,
+            "adopt_cluster_id": self.options.adopt_cluster_id is not None,
+        }
+        return tuple(name for name, is_set in states.items() if is_set)
 
     def send_report(self, session_id: str, is_closed: bool) -> ReceivedReport:
         client, floor = self.bank.client, self.floor.value
@@ -113,6 +124,7 @@ class StateReader:
             unconfirmed_batch_count=len(unconfirmed_ids),
             unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
+            unsafe_options=self._list_unsafe_options(),
             sync=self.sync_monitor.get_status(),
             release=RELEASE,
             lists_itself=True,

@@ -59,6 +59,7 @@ from refbank.protocol.stations import ReceivedReport, StationReport
 from refbank.protocol.version_gaps import VersionGap
 from refbank.server.api import (
     administration,
+    calibrations,
     contributions,
     part_types,
     restore,
@@ -305,7 +306,10 @@ OPERATIONS = {
         "Let the gate ignore a registered defect; return its ID.", str, evaluation.DismissalRequest
     ),
     "share_calibration": Operation(
-        "Replace the station's shared calibration; return its ID.", str, Content("An export.")
+        "Replace the station's shared calibration; return its ID.",
+        str,
+        Content("An export."),
+        query=calibrations.SharingQuery,
     ),
     "unshare_calibration": Operation("Delete a shared calibration; return the station's ID.", str),
     "get_calibration_digest": Operation(

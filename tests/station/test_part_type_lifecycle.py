@@ -415,3 +415,17 @@ def test_recovery_keeps_the_tail_of_a_reused_name(private_line, private_cluster)
     (tombstone,) = line.client.list_deleted_part_types()
     line.wait_until(lambda: not list_directories(cluster, tombstone.part_type_id))
     assert line.client.list_orphans() == []
+
+
+def test_a_deleted_part_types_station_shares_no_calibration_with_its_successor(line):
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(400))
+    with line.open_station() as station:
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        line.client.retire_part_type(line.part_type)
+        line.client.delete_part_type(line.part_type)
+        line.create_part_type()
+        with pytest.raises(errors.NotFoundError, match="new state_directory"):
+            station.share_calibration()
+    with pytest.raises(errors.NotFoundError, match="shares no calibration"):
+        line.client.download_calibration(line.part_type, "s1", print)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 import sys
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -35,7 +36,7 @@ from refbank.protocol.evaluation import EvaluationPart
 from refbank.protocol.extractors import get_model_digest
 from refbank.protocol.records import Label
 
-_MIN_FLATTENED_PATCH_COUNT = 14 * 14  # the smallest usual feature map; few grids are as wide
+_MIN_FLATTENED_SIDE, _MAX_GRID_SIDE = 5, 14 * 14 - 1  # Few feature maps are smaller, or wider.
 
 application = typer.Typer()
 
@@ -54,12 +55,19 @@ def _print_parts(parts: Sequence[EvaluationPart]) -> None:
     )
 
 
+def _is_plain_grid(height: int, width: int) -> bool:
+    """Return whether (height, width, C) is square, and no batch of flattened square grids."""
+    side = math.isqrt(width)
+    is_flattened = side >= _MIN_FLATTENED_SIDE and side * side == width
+    return height == width <= _MAX_GRID_SIDE and not is_flattened
+
+
 def _split_parts(
     path: Path, array: NDArray[Any], part_id: str, is_batch: bool | None
 ) -> list[tuple[str, NDArray[Any]]]:
     """Return the file's parts with their IDs."""
     if is_batch is None:
-        if array.ndim == 3 and len(array) > 1 and array.shape[1] >= _MIN_FLATTENED_PATCH_COUNT:
+        if array.ndim == 3 and len(array) > 1 and not _is_plain_grid(*array.shape[:2]):
             raise InvalidInputError(
                 f"{path} has shape {array.shape}; pass --batch if it has {len(array)} parts, or "
                 "--single if it is the grid of one"
@@ -105,7 +113,7 @@ def add_parts(
         typer.Option(
             "--batch/--single",
             help="Whether the first axis counts parts, whose IDs then end in -0, -1, ...",
-            show_default="a batch has 4 axes",
+            show_default="4 axes are a batch, and 3 a square grid",
         ),
     ] = None,
     array_name: ArrayOption = None,

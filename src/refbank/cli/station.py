@@ -34,7 +34,7 @@ from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_re
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.database import DATABASE_FILE_NAME, read_stored_properties
 from refbank.station.inspection.calibration_export import export_to_file
-from refbank.station.service.config import ServiceConfig, read_service_config
+from refbank.station.service.config import OTHER_PART_TYPES_DIRECTORY_NAME, read_service_config
 from refbank.station.service.main import open_station, run_service
 from refbank.system.files import check_file_owner, check_suffix
 
@@ -49,15 +49,14 @@ StateDirectoryOption = Annotated[
     Path | None, typer.Option(help="A Station's state directory, in place of --config.")
 ]
 PartTypeOption = Annotated[
-    str | None, typer.Option(help="Required if the configuration has other_part_types.")
+    str | None, typer.Option(help="Required if the station has other_part_types.")
 ]
 
 
-def _select_directory(config: ServiceConfig, part_type: str | None) -> Path:
+def _select_directory(directories: dict[str, Path], part_type: str | None) -> Path:
     """As in the service's requests, none of several part types is the default."""
-    directories = config.list_state_directories()
     if part_type is None and len(directories) == 1:
-        return config.state_directory
+        return next(iter(directories.values()))
     if part_type is None or part_type not in directories:
         raise InvalidInputError(
             f"part_type={part_type!r:.200}; pass --part-type with one of {sorted(directories)}"
@@ -67,10 +66,14 @@ def _select_directory(config: ServiceConfig, part_type: str | None) -> Path:
 
 def _find_directory(config: Path, state_directory: Path | None, part_type: str | None) -> Path:
     if state_directory is None:
-        return _select_directory(read_service_config(config), part_type)
-    if part_type is not None:
-        raise InvalidInputError("--state-directory has one part type, so it excludes --part-type")
-    return state_directory
+        return _select_directory(read_service_config(config).list_state_directories(), part_type)
+    paths = state_directory.glob(f"{OTHER_PART_TYPES_DIRECTORY_NAME}/*/{DATABASE_FILE_NAME}")
+    directories = {path.parent.name: path.parent for path in paths}
+    if not directories and part_type is None:
+        return state_directory
+    if (path := state_directory / DATABASE_FILE_NAME).exists():
+        directories[read_stored_properties(path).part_type] = state_directory
+    return _select_directory(directories, part_type)
 
 
 @application.command("serve")
@@ -116,7 +119,8 @@ def import_calibration(
 ) -> None:
     """Continue a replaced PC's calibration. Stop the service first, or use PUT /v1/calibration."""
     service_config = read_service_config(config)
-    check_file_owner(_select_directory(service_config, part_type) / DATABASE_FILE_NAME)
+    directory = _select_directory(service_config.list_state_directories(), part_type)
+    check_file_owner(directory / DATABASE_FILE_NAME)
     with (
         Client.from_config(service_config.client_config) as client,
         open_station(client, service_config, part_type) as station,

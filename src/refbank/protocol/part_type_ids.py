@@ -20,6 +20,10 @@ from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.messages import Credential, PartType, Tombstone
 
 _SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-([0-9a-f]{8})")
+NEW_DIRECTORY_ADVICE = (
+    "a new state_directory. In a service with other_part_types, move only this part type's files "
+    "away, since the others' state is in state_directory/part-types"
+)
 
 
 def create_part_type_id(name: str, generation: int) -> str:
@@ -110,7 +114,7 @@ def create_replacement_error(part_type: PartType, part_type_id: str | None) -> N
         return NotFoundError(
             f"the first part_type={name!r} was deleted, and the name now belongs to another part "
             f"type. A caller that is meant to use it passes part_type_id={current_id}; a Station "
-            "needs a new state_directory"
+            f"needs {NEW_DIRECTORY_ADVICE}"
         )
     advice = (
         ". If a restore or a recovery has lost the former, `refbank status` gives the command "
@@ -118,8 +122,9 @@ def create_replacement_error(part_type: PartType, part_type_id: str | None) -> N
     )
     return NotFoundError(
         f"part_type_id={part_type_id!r} was deleted or lost, and the name {name!r} now belongs to "
-        f"part_type_id={current_id!r}. A Station that is meant to use it needs a new "
-        "state_directory" + advice * is_lost_id(part_type, part_type_id)
+        f"part_type_id={current_id!r}. A Station that is meant to use it needs "
+        + NEW_DIRECTORY_ADVICE
+        + advice * is_lost_id(part_type, part_type_id)
     )
 
 

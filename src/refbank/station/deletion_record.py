@@ -14,6 +14,7 @@ import msgspec
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
 from refbank.protocol.identity import ClusterIdentity, classify_cluster
+from refbank.protocol.part_type_ids import NEW_DIRECTORY_ADVICE
 from refbank.station.state_files import read_state_file
 
 
@@ -38,5 +39,5 @@ def check_deletion(deletion: Deletion, client: Client, timeout_seconds: float) -
             return
     raise NotFoundError(
         f"part_type={name!r} was deleted before a restore, and the name now belongs to another "
-        "part type. A Station that is meant to use it needs a new state_directory"
+        f"part type. A Station that is meant to use it needs {NEW_DIRECTORY_ADVICE}"
     )

@@ -530,7 +530,11 @@ class Station:
         export = calibration_export.create_shared_export(components.directory, properties)
         components.binding.check_cluster(timeout_seconds)
         components.bank.client.share_calibration(
-            self.part_type, self.station_id, export, timeout_seconds=timeout_seconds
+            self.part_type,
+            self.station_id,
+            export,
+            part_type_id=components.bank.part_type_id,
+            timeout_seconds=timeout_seconds,
         )
 
     @_defer_close

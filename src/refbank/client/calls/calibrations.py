@@ -17,12 +17,23 @@ def _format_path(part_type: str, station_id: str) -> str:
 
 class CalibrationCalls(VersionCalls):
     async def share_calibration(
-        self, part_type: str, station_id: str, export: bytes, *, timeout_seconds: float = TIMEOUT
+        self,
+        part_type: str,
+        station_id: str,
+        export: bytes,
+        *,
+        part_type_id: str | None = None,
+        timeout_seconds: float = TIMEOUT,
     ) -> None:
         """Replace the station's shared export. The timeout restarts while the upload advances."""
         path = _format_path(part_type, station_id)
         await self._connection.request_bytes(
-            "PUT", path, timeout_seconds, restart_timeout_on_progress=True, chunks=[export]
+            "PUT",
+            path,
+            timeout_seconds,
+            restart_timeout_on_progress=True,
+            chunks=[export],
+            query={"part_type_id": part_type_id},
         )
 
     async def unshare_calibration(

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 
+import msgspec
 from aiohttp import web
 from blake3 import blake3
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from refbank.protocol.limits import (
     MAX_SHARED_CALIBRATION_COUNT,
     validate_name,
 )
+from refbank.protocol.part_type_ids import check_part_type_id
 from refbank.protocol.records import LatestRecords, StoredCalibration, create_record
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -31,6 +33,10 @@ from refbank.server.node import Node
 
 _KEY_PREFIX = "calibration/"
 _CHARGED_RECORD_COUNT = 64  # A station's hourly limit of records then permits 16 uploads.
+
+
+class SharingQuery(msgspec.Struct, frozen=True):
+    part_type_id: str | None = None  # of the calibration; a later part type of the name refuses it
 
 
 def _get_digests(latest: LatestRecords) -> dict[str, str]:
@@ -86,6 +92,8 @@ class CalibrationApi:
 
     async def share_calibration(self, request: web.Request) -> web.Response:
         archive, station_id = await self._open_archive(request)
+        if (part_type_id := parse_parameters(request.query, SharingQuery).part_type_id) is not None:
+            check_part_type_id(archive.part_type, part_type_id)
         content = await read_body(request, MAX_SHARED_CALIBRATION_BYTES)
         return await self._update_record(request, archive, station_id, content)
 

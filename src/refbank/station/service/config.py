@@ -20,6 +20,7 @@ from refbank.system.files import create_directory, write_file_atomically
 
 DEFAULT_PORT = 7780
 MIN_TOKEN_LENGTH = 16
+OTHER_PART_TYPES_DIRECTORY_NAME = "part-types"
 _TOKEN_FILE_NAME = "api-token"
 
 
@@ -36,10 +37,17 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     private_key: Path | None = None
     sync_interval_seconds: Annotated[float, Meta(ge=1, le=7 * 86_400)] = 3600.0
     calibration_source: str | None = None  # the ID of a station that shares its calibration
+    # A number is that of `part_type` alone. A table has one for each part type that it names.
+    min_patch_count: int | dict[str, int] | None = None
 
     def __post_init__(self) -> None:
         if self.calibration_source is not None:
             validate_name(self.calibration_source, "calibration_source")
+        part_types = {self.part_type, *self.other_part_types}
+        if unknown_names := sorted(self._get_min_patch_counts().keys() - part_types):
+            raise ValueError(
+                f"min_patch_count names {unknown_names}; expected {sorted(part_types)}"
+            )
         if (self.certificate is None) != (self.private_key is None):
             raise ValueError("certificate and private_key must be set together")
         if self.certificate is None and not _is_loopback(self.listen_host):
@@ -50,7 +58,7 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     def list_state_directories(self) -> dict[str, Path]:
         """Return each part type's directory."""
-        parent = self.state_directory / "part-types"
+        parent = self.state_directory / OTHER_PART_TYPES_DIRECTORY_NAME
         others = {validate_name(n, "other_part_types"): parent / n for n in self.other_part_types}
         return others | {self.part_type: self.state_directory}
 
@@ -58,8 +66,14 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def token_path(self) -> Path:
         return self.token_file or self.state_directory / _TOKEN_FILE_NAME
 
-    def get_station_options(self) -> dict[str, Any]:
-        return {name: getattr(self, name) for name, _, _ in _STATION_OPTIONS}
+    def _get_min_patch_counts(self) -> dict[str, int]:
+        counts = self.min_patch_count
+        return {self.part_type: counts} if isinstance(counts, int) else counts or {}
+
+    def get_station_options(self, part_type: str | None = None) -> dict[str, Any]:
+        options = {name: getattr(self, name) for name, _, _ in _STATION_OPTIONS}
+        min_patch_count = self._get_min_patch_counts().get(part_type or self.part_type)
+        return options | {"min_patch_count": min_patch_count}
 
 
 def _is_loopback(host: str) -> bool:
@@ -75,7 +89,7 @@ def _list_station_options() -> list[tuple[str, Any, Any]]:
     return [
         (name, types[name], parameter.default)
         for name, parameter in inspect.signature(Station).parameters.items()
-        if parameter.default is not parameter.empty and name != "clock"
+        if parameter.default is not parameter.empty and name not in ("clock", "min_patch_count")
     ]
 
 

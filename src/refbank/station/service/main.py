@@ -43,7 +43,7 @@ def open_station(client: Client, config: ServiceConfig, part_type: str | None = 
         part_type,
         station_id=config.station_id,
         state_directory=config.list_state_directories()[part_type],
-        **config.get_station_options(),
+        **config.get_station_options(part_type),
     )
 
 

@@ -25,6 +25,7 @@ from refbank.protocol import (
     messages,
     records,
     removals,
+    retracted_selections,
     reviews,
     uploads,
     verdicts,
@@ -192,6 +193,12 @@ OPERATIONS = {
         "The answer has a RetractionReply or an UnmatchedRetractionReply for each.",
         list[Any],
         messages.BulkRetractionRequest,
+    ),
+    "retract_selection": Operation(
+        "Retract each matching upload that a restore or a recovery has lost, once it returns as an "
+        "orphan or with its receipt. Return the cluster's time.",
+        float,
+        retracted_selections.SelectionRetraction,
     ),
     "retract_contribution": Operation(
         "Exclude a contribution's vectors from all later versions. A station may retract only its "

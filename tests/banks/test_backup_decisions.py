@@ -4,18 +4,23 @@ import itertools
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
+from refbank.banks import backup_decisions
 from refbank.banks.backup import INDEX_NAME, BackupEntry, BackupIndex, write_backup_index
 from refbank.banks.backup_decisions import (
     DecisionFile,
     add_decisions,
+    delete_decision_files,
     has_follower,
+    list_decision_files,
     lock_for_following,
     read_backup,
     write_decision_file,
 )
 from refbank.errors import InvalidInputError
 from refbank.protocol.backups import SubjectState
+from refbank.protocol.channels import ChannelState, VersionPointer
 from refbank.protocol.identity import ClusterIdentity
 from refbank.protocol.ledger import Removal
 from refbank.protocol.messages import PartType, Tombstone
@@ -128,3 +133,30 @@ def test_an_index_of_format_1_keeps_its_unpublished_removals(tmp_path):
         content = {"format_version": 1, "created_at": 1.0, "entries": [], "tombstones": tombstones}
         write_checked_file(tmp_path / INDEX_NAME, msgspec.json.encode(content | {key: [entry]}))
         assert getattr(read_backup(LocalDirectory(tmp_path)), key)[0].removals == expected
+
+
+def test_the_highest_promotion_of_a_version_that_the_backup_has_is_kept():
+    def create_state(version):
+        return ChannelState(policy="manual", stable=VersionPointer(version, "d"), policy_revision=1)
+
+    entry = replace(INDEX.entries[0], version=2, channel=create_state(1))
+    file = create_file("first", "a")
+    files = [replace(file, state=replace(file.state, channel=create_state(v))) for v in (2, 3)]
+    (united,) = add_decisions(replace(INDEX, entries=(entry,)), files).entries
+    assert united.channel.stable.version == 2
+
+
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_a_concurrent_pass_hides_no_decision_from_a_reader(tmp_path, monkeypatch, is_listed):
+    def list_beside_pass(directory):
+        names = list_decision_files(directory)
+        if names:
+            write_backup_index(directory, read_backup(directory, names))
+            delete_decision_files(directory, names)
+        return names if is_listed else []
+
+    write_backup_index(directory := LocalDirectory(tmp_path), INDEX)
+    with lock_for_following(directory):
+        write_decision_file(directory, create_file("first", "a"))
+    monkeypatch.setattr(backup_decisions, "list_decision_files", list_beside_pass)
+    assert list_removed_ids(read_backup(directory).entries) == {"first": ["a"]}

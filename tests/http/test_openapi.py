@@ -161,6 +161,7 @@ def test_every_operation_answers_as_described(
     call("retract_contribution", {"reason": "test"}, **contribution)
     message = {"reason": "test", "contribution_ids": [contribution["contribution_id"]]}
     assert len(call("retract_contributions", message, **door)) == 1
+    call("retract_selection", {"station_pattern": "absent", "reason": "test"}, **door)
     assert call("list_packs", **door) == []
     call("set_promotion_policy", {"policy": "manual"}, **door)
     scope = call("preview_revert", **door, to_version=1)["scope"]

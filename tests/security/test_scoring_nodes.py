@@ -37,6 +37,7 @@ from refbank.scoring.remote.fan_out import request_shard_scores
 from refbank.server.api.application import list_endpoints
 from refbank.server.api.authorization import SCORER_CALLS
 from refbank.server.api.error_responses import create_error_response
+from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Catalog, CatalogUpdate
 from refbank.server.cluster.peers import Heartbeat, NodeState
 from refbank.server.config import read_node_config
@@ -45,6 +46,7 @@ from refbank.server.identity.poller import create_node_transport
 from refbank.server.node import Node
 from refbank.storage.blobs import BlobStore
 from refbank.storage.etcd_client import EtcdClient
+from refbank.storage.metadata import Record
 from refbank.testing import LocalCluster
 from refbank.testing.faults.audit import wait_until_resolved
 from refbank.testing.waiting import wait_until
@@ -113,6 +115,8 @@ async def test_its_credential_calls_only_reads_and_heartbeats(
         "/internal/heartbeats",
         "/internal/station-reports",
         "/internal/head-checks",
+        "/internal/catalog-checks",
+        "/internal/copy-presentations",
         "/v1/part-types/{part_type}/removal-checks",
     }
     url, headers = shared_cluster.endpoints[0], create_node_headers(shared_cluster, PLANT_INDEX, 0)
@@ -120,6 +124,20 @@ async def test_its_credential_calls_only_reads_and_heartbeats(
     for method, path in calls - SCORER_CALLS:
         with pytest.raises(errors.AuthenticationError, match="role='scorer' may not call"):
             await send_request(url, headers, method, path)
+
+
+async def test_it_cannot_forge_a_lost_revocation(shared_cluster):
+    url, headers = shared_cluster.endpoints[0], create_node_headers(shared_cluster, PLANT_INDEX, 0)
+    issued = shared_cluster.create_client().create_credential("reader", "unrevoked")
+    config = read_node_config(shared_cluster.get_config_path(STORAGE_INDEX))
+    path = config.data_directory / "catalog"
+    update = wait_until(lambda: Catalog(path, (), config.read_keyring()).create_update((0, 0)))
+    key = keys.REVOCATIONS + issued.credential.credential_id
+    assert update.seal
+    update.records[key] = Record(b"true", update.position[1])
+    await send_request(url, headers, "POST", "/internal/catalog-checks", message=update)
+    listed = shared_cluster.create_client().list_credentials()
+    assert [item.revoked for item in listed if item.subject == "unrevoked"] == [False]
 
 
 async def test_it_cannot_send_the_heartbeat_of_another_node(shared_cluster):

@@ -24,7 +24,7 @@ from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retra
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation
-from refbank.protocol.records import AuditedAction, LedgerRecord, unite_records
+from refbank.protocol.records import LedgerRecord, list_blob_records, unite_records
 from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.directories import Directory
@@ -33,12 +33,6 @@ from refbank.storage.packs import PackIndex, encode_digests
 BACKUP_FORMAT_VERSION = 2
 INDEX_NAME = "backup-index"
 INDEX_COPY_NAME = "backup-index.copy"
-
-
-def has_deletion_record(records: Iterable[LedgerRecord], part_type_id: str) -> bool:
-    """Return whether the audit log lists the deletion. It still does after `--undelete`."""
-    expected = AuditedAction(action="deletion", description=f"part_type_id={part_type_id}")
-    return any(record.audit == expected for record in records)
 
 
 class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
@@ -269,6 +263,15 @@ def read_all_records(directory: Directory, entry: BackupEntry) -> list[LedgerRec
     """Return the entry's records, with those that its versions list."""
     listed = (chunk.records for chunk in _iterate_chunks(directory, entry))
     return unite_records(itertools.chain(entry.records, *listed))
+
+
+def verify_record_blobs(directory: Directory, entry: BackupEntry) -> None:
+    """Raise InvalidInputError unless the patches of the entry's current records are intact."""
+    for record in list_blob_records(read_all_records(directory, entry)):
+        blobs = open_record_blobs(directory, entry.part_type)
+        blobs.keeps_corrupt_files = True
+        if not blobs.verify(str(record.blob)):
+            raise InvalidInputError(f"blob {record.blob} in {blobs.files} is missing or corrupt")
 
 
 def prune_deleted_entries(

@@ -108,7 +108,16 @@ def _get_settings_rank(part_type: PartType) -> tuple[int, bytes]:
 
 
 def _unite_records(records: Iterable[LedgerRecord]) -> tuple[LedgerRecord, ...]:
-    return tuple(unite_records(sorted(records, key=lambda r: (r.created_at, r.record_id))))
+    def get_rank(record: LedgerRecord) -> tuple[object, ...]:
+        return bool(record.audit and record.audit.kept_removal), record.created_at, record.record_id
+
+    return tuple(unite_records(sorted(records, key=get_rank)))
+
+
+def _add_kept_removals(entry: BackupEntry, kept: Sequence[str]) -> BackupEntry:
+    """Add the removals that no backup had when the part type was deleted."""
+    removals = [msgspec.json.decode(item, type=Removal) for item in kept]
+    return replace(entry, removals=_unite_removals([*entry.removals, *removals])) if kept else entry
 
 
 def _get_attribution_rank(removal: Removal) -> tuple[object, ...]:
@@ -117,12 +126,16 @@ def _get_attribution_rank(removal: Removal) -> tuple[object, ...]:
     return is_anonymous, removal.created_at, removal.author, removal.reason, removal.removal_id
 
 
+def _unite_removals(removals: Iterable[Removal]) -> tuple[Removal, ...]:
+    return tuple(unite_removals(sorted(removals, key=_get_attribution_rank)))
+
+
 def _unite_entry(entry: BackupEntry, files: Sequence[DecisionFile]) -> BackupEntry:
     removals = chain(entry.removals, *(file.removals for file in files))
     head = VersionPointer(entry.version, entry.digest or "")
     return replace(
         entry,
-        removals=tuple(unite_removals(sorted(removals, key=_get_attribution_rank))),
+        removals=_unite_removals(removals),
         records=_unite_records(chain(entry.records, *(file.records for file in files))),
         channel=unite_channel_states(entry.channel, (f.state.channel for f in files), head),
     )
@@ -155,13 +168,21 @@ def add_decisions(index: BackupIndex, files: Iterable[DecisionFile]) -> BackupIn
         entry = _unite_entry(entries.get(key, empty), own_files)
         if key in entries or entry.has_decisions:
             entries[key] = entry
+    cluster_records += index.records
+    kept_by_id = defaultdict[str, list[str]](list)
+    for key, removal in filter(None, (r.audit.kept_removal for r in cluster_records if r.audit)):
+        kept_by_id[key].append(removal)
     return replace(
         index,
         entries=tuple(entry for key, entry in entries.items() if key not in tombstones),
-        deleted_entries=tuple(entry for key, entry in entries.items() if key in tombstones),
+        deleted_entries=tuple(
+            _add_kept_removals(entry, kept_by_id[key])
+            for key, entry in entries.items()
+            if key in tombstones
+        ),
         tombstones=tuple(tombstones.values()),
         credentials=tuple(credentials.values()),
-        records=_unite_records([*index.records, *cluster_records]),
+        records=_unite_records(cluster_records),
     )
 
 

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from refbank.banks.backup import BackupEntry, BackupIndex
 from refbank.errors import ConflictError, InvalidInputError
+from refbank.protocol.channels import Suspension, VersionPointer
+from refbank.protocol.messages import Tombstone
 from refbank.protocol.part_type_ids import get_part_type_name, resolve_first_id
 
 
@@ -28,6 +30,26 @@ def _create_name_error(
         f"part_type_id={kept_id!r}; to continue the former, {option}; to restore the latter "
         f"without those decisions, pass --skip {other_id}"
     )
+
+
+def _undelete_entry(entry: BackupEntry, tombstone: Tombstone) -> BackupEntry:
+    """Suspend `stable` if the deletion may have destroyed a later policy or protected defect."""
+    channel = entry.channel
+    if "records" not in tombstone.lost_decisions or channel.policy == "manual":
+        return entry
+    stable = channel.stable or VersionPointer(entry.version, entry.digest or "")
+    suspension = Suspension(first_version=0, lost_revision=channel.protection_revision + 1)
+    return replace(entry, channel=replace(channel, stable=stable, suspension=suspension))
+
+
+def list_undeletion_steps(united: BackupIndex, selected: BackupIndex) -> list[str]:
+    """Return a remaining step for each undeleted part type that may lack removals."""
+    return [
+        f"part_type_id={item.part_type_id!r} was deleted before a backup had all of its removals; "
+        f"compare `refbank audit {item.name}` with its contributions, and repeat the lost ones"
+        for item in united.tombstones
+        if "removals" in item.lost_decisions and item not in selected.tombstones
+    ]
 
 
 def select_entries(
@@ -60,9 +82,13 @@ def select_entries(
     for entry in (*(deleted[key] for key in undeleted), *entries.values()):
         if (kept := by_name.setdefault(entry.part_type.name, entry)) is not entry:
             raise _create_name_error(kept, entry, stored, kept.part_type.part_type_id in undeleted)
+    tombstones = {item.part_type_id: item for item in united.tombstones}
     return replace(
         united,
-        entries=(*entries.values(), *(deleted[key] for key in undeleted)),
+        entries=(
+            *entries.values(),
+            *(_undelete_entry(deleted[k], tombstones[k]) for k in undeleted),
+        ),
         deleted_entries=tuple(e for key, e in deleted.items() if key not in undeleted),
         tombstones=tuple(t for t in united.tombstones if t.part_type_id not in undeleted),
     )

@@ -26,6 +26,7 @@ from refbank.banks.backup import (
     open_backup_blobs,
     prune_deleted_entries,
     read_backup_index,
+    verify_record_blobs,
     write_backup_index,
 )
 from refbank.banks.backup_decisions import delete_decision_files, list_decision_files, read_backup
@@ -274,6 +275,7 @@ def _verify_deleted_entries(directory: Directory, index: BackupIndex) -> None:
     for entry in index.deleted_entries:
         try:
             list_entry_blobs(directory, entry, verify=True)
+            verify_record_blobs(directory, entry)
         except InvalidInputError as error:
             failures.append(f"part_type_id={entry.part_type.part_type_id!r} ({error})")
     if failures:

@@ -11,6 +11,7 @@ from typing import Annotated, Literal
 import msgspec
 import typer
 
+from refbank.cli.lost_uploads import LostUploads
 from refbank.cli.near_copies import warn_of_near_copies
 from refbank.cli.options import (
     DEFAULT_CONFIG,
@@ -40,11 +41,11 @@ from refbank.cli.selection import (
     print_preview,
 )
 from refbank.cli.undated_uploads import warn_of_undated_uploads
-from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.decision_replies import RetractionReply
 from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
+from refbank.protocol.selection import Selection
 
 application = typer.Typer()
 
@@ -211,10 +212,10 @@ def _print_selected(records: Sequence[ContributionRecord], as_json: bool) -> Non
 
 
 def _find_selected(
-    client: Client, part_type: str | None, selection: Selection
+    client: Client, names: Sequence[str], selection: Selection, lost: LostUploads
 ) -> list[ContributionRecord]:
     """Return the matching contributions whose vectors the head or the tail still has."""
-    names, options = list_part_type_names(client, part_type), asdict(selection)
+    options = asdict(selection)
     records = [record for name in names for record in client.find_contributions(name, **options)]
     if held_count := sum(len(client.list_held_contributions(name, **options)) for name in names):
         print(
@@ -222,7 +223,8 @@ def _find_selected(
             file=sys.stderr,
         )
     warn_of_undated_uploads(client, names, selection)
-    if not records:
+    lost.print_notes()
+    if not records and not lost.names:
         raise NotFoundError("no acknowledged contribution matches the station and time range")
     return [record for record in records if record.retracted_version is None]
 
@@ -300,11 +302,14 @@ def retract_contributions(
                     _wait_until_retracted(client, [result])[0] if wait else result, as_json
                 )
             return
-        selected, ids_by_part_type = _find_selected(client, part_type, selection), defaultdict(list)
-        if selected and not yes:
+        names, ids_by_part_type = list_part_type_names(client, part_type), defaultdict(list)
+        lost = LostUploads(client, names, selection)
+        selected = _find_selected(client, names, selection, lost)
+        if (selected or lost.names) and not yes:
             print_preview(_print_selected, selected, as_json)
             confirm_action(f"retract these {len(selected)} contributions")
-        for receipt in (record.receipt for record in selected):
+        receipts = (record.receipt for record in (*selected, *lost.retract_uploads(reason)))
+        for receipt in dict.fromkeys(receipts):
             ids_by_part_type[receipt.part_type].append(receipt.contribution_id)
         records = [
             record
@@ -312,7 +317,8 @@ def retract_contributions(
             for record in client.retract_contributions(name, contribution_ids, reason=reason)
             if isinstance(record, ContributionRecord)
         ]
-        print_backup_state(record.is_backed_up for record in records)
+        states = [client.wait_until_backed_up(n) for n in lost.names if n not in ids_by_part_type]
+        print_backup_state([*states, *(record.is_backed_up for record in records)])
         if wait:
             records = _wait_until_retracted(client, records)
     if as_json:
@@ -321,6 +327,8 @@ def retract_contributions(
         if yes:
             _print_selected(records, as_json)
         print(f"\nRetracted {len(records)} contributions.")
+    elif lost.names:
+        print("The ledger has no matching contribution that is still to be retracted.")
     else:
         print("Every matching contribution is already retracted.")
 

@@ -10,7 +10,7 @@ import asyncio
 import sys
 import time
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Annotated
 
@@ -20,7 +20,6 @@ from msgspec.structs import replace
 from refbank.banks.backup import (
     BackupEntry,
     BackupIndex,
-    has_deletion_record,
     list_entry_blobs,
     open_backup_blobs,
     open_local_backup,
@@ -30,7 +29,8 @@ from refbank.banks.backup import (
     repair_stable,
 )
 from refbank.banks.backup_decisions import add_decisions
-from refbank.banks.backup_selection import select_entries
+from refbank.banks.backup_restores import reserve_first_version
+from refbank.banks.backup_selection import list_undeletion_steps, select_entries
 from refbank.banks.store import read_manifest
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.cli.backup import BackupArgument, open_backup_directory, print_index, wait_for_lock
@@ -56,18 +56,23 @@ from refbank.protocol.credentials import (
     read_public_key,
     validate_unlisted_id,
 )
-from refbank.protocol.identity import ClusterIdentity, classify_cluster, describe_foreign_cluster
+from refbank.protocol.identity import (
+    ClusterIdentity,
+    classify_cluster,
+    describe_foreign_cluster,
+    get_cluster_id,
+)
 from refbank.protocol.ledger import Removal
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Credential, PartType, Tombstone
-from refbank.protocol.part_type_ids import infer_ends_credentials
+from refbank.protocol.part_type_ids import LOST_DELETION_REASON, infer_ends_credentials
+from refbank.protocol.records import LedgerRecord, has_deletion_record
 from refbank.server.cluster.lost_part_types import format_creation_command
 from refbank.storage.directories import Directory
 
 _PUBLICATION_TIMEOUT_SECONDS = 3600.0
 _POLL_INTERVAL_SECONDS = 0.5
 _REVOKE_REASON = "refbank restore --revoke"
-_REPEAT_REASON = "repeats a deletion that a restore or a recovery has lost"
 
 
 def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
@@ -172,7 +177,9 @@ def _select_loaded_ids(
         if name in entries and find_manifest(client, name) is None:
             continue
         if (entry := entries.get(name)) is None or entry.part_type.part_type_id != key:
-            is_accepted = key in deleted_ids or (is_restored and entry is None)
+            # An ID of release 0.5.0 is only the name, which any cluster may have.
+            is_deleted = key in deleted_ids and (is_restored or key != name)
+            is_accepted = is_deleted or (is_restored and entry is None)
         elif entry.digest is None:
             is_accepted = is_restored
         else:  # Only a restore adds this version and then skips the next number.
@@ -190,6 +197,7 @@ class _Restore:
     """Applies `index`, the union of the backup `stored` and of `old_directories`, to a cluster."""
 
     client: Client
+    cluster_id: str
     directory: Directory
     old_directories: Sequence[Path]
     stored: BackupIndex
@@ -198,17 +206,20 @@ class _Restore:
     loaded_ids: Collection[str]  # of the part types that this run creates, with their banks
     credentials: Sequence[Credential]
     revoked_ids: Collection[str]  # those of `credentials` that this run revokes
+    _steps: list[str] = field(default_factory=list, init=False)  # that remain for the operator
 
     def _repeat_deletion(self, part_type: PartType) -> str | None:
         """Return the remaining step, unless the backup has all that the deletion destroys."""
         client, name, key = self.client, part_type.name, part_type.part_type_id
         entry = next((e for e in self.stored.entries if e.part_type.part_type_id == key), None)
-        if not has_deletion_record(client.list_cluster_records(), key):  # Else it was undeleted.
-            client.retire_part_type(name, reason=_REPEAT_REASON)
+        is_own_backup = get_cluster_id(self.stored.cluster) == self.cluster_id
+        # Only a restore undeletes, and it keeps the deletion's audit entry.
+        if is_own_backup or not has_deletion_record(client.list_cluster_records(), key):
+            client.retire_part_type(name, reason=LOST_DELETION_REASON)
             if entry is not None and not self.decisions_only:
                 count = sum(h.contribution_count for h in _read_heads(self.directory, [entry]))
                 if len(client.list_contribution_ids(name)) <= count:
-                    client.delete_part_type(name, part_type_id=key, reason=_REPEAT_REASON)
+                    client.delete_part_type(name, part_type_id=key, reason=LOST_DELETION_REASON)
                     return None
         return f"run `refbank part-type delete {name}`, since part_type_id={key!r} was deleted"
 
@@ -245,7 +256,7 @@ class _Restore:
         if head_digest is None:
             await restore.unite_channel(name, replace(channel, stable=None))
         records = await asyncio.to_thread(read_all_records, directory, entry)
-        await upload_record_blobs(
+        damaged = await upload_record_blobs(
             restore, directory, entry.part_type, records, self.old_directories
         )
         # A chain of versions that the cluster has, or is about to get, lists the others.
@@ -261,7 +272,17 @@ class _Restore:
         changed_ids = await asyncio.to_thread(self.client.add_removals, name, removals)
         if head_digest is None and channel.stable is not None:
             await restore.unite_channel(name, channel)
+        await asyncio.to_thread(self._report_damaged_records, name, damaged)
         return changed_ids
+
+    def _report_damaged_records(self, name: str, damaged: Sequence[LedgerRecord]) -> None:
+        live_blobs = self.client.list_records(name).blobs if damaged else []
+        if record_keys := [str(record.key) for record in damaged if record.blob in live_blobs]:
+            self._steps.append(
+                f"the backup's patches of {', '.join(record_keys)} of part_type={name!r} are "
+                "missing or corrupt, so the gate and backups fail until you add those again, "
+                "remove them, or repeat this with an intact backup or --old-data-directory"
+            )
 
     def _select_present_entries(self) -> tuple[list[BackupEntry], list[str]]:
         """Return the entries to apply, and a remaining step for each other one with decisions."""
@@ -288,9 +309,9 @@ class _Restore:
         async with open_restore_client(config) as restore:
             if self.loaded_ids or not (index.entries or self.decisions_only):
                 cluster_now = await restore.begin_restore() / 1000
-                await restore.begin_restore(
-                    _compute_first_version(self.directory, self.stored, index, cluster_now)
-                )
+                version = _compute_first_version(self.directory, self.stored, index, cluster_now)
+                version = reserve_first_version(self.directory, self.cluster_id, version)
+                await restore.begin_restore(version)
             for credential in self.credentials:
                 is_new = credential.credential_id in self.revoked_ids
                 await restore.restore_credential(credential, _REVOKE_REASON if is_new else None)
@@ -308,7 +329,7 @@ class _Restore:
                 await restore.record_ancestors(
                     index.list_lineage(), has_later_decisions=bool(self.old_directories)
                 )
-        return entries, deletion_steps + creation_steps
+        return entries, deletion_steps + creation_steps + self._steps
 
 
 def _print_loss_warning(directory: Directory, stored: BackupIndex, index: BackupIndex) -> None:
@@ -384,6 +405,7 @@ def run_restore_command(
                     list_entry_blobs(local_directory, entry, verify=True)  # before any change
         restore = _Restore(
             client=client,
+            cluster_id=identity.cluster_id,
             directory=directory,
             old_directories=old_directories,
             stored=stored,
@@ -395,7 +417,7 @@ def run_restore_command(
         )
         settings = read_config_file(config, ClientConfig)
         entries, steps = run_coroutine(restore.apply_union(settings))
-        steps += old_disks.check_ledgers(index.entries)
+        steps += old_disks.check_ledgers(index.entries) + list_undeletion_steps(united, index)
         index = replace(index, entries=tuple(entries))
         if not decisions_only:
             published = tuple(_wait_until_republished(client, entry) for entry in entries)

@@ -21,7 +21,7 @@ from refbank.concurrency import gather_or_cancel
 from refbank.deployment.old_disks import find_old_blob
 from refbank.errors import InvalidInputError
 from refbank.protocol.messages import PartType
-from refbank.protocol.records import LedgerRecord, apply_records
+from refbank.protocol.records import LedgerRecord, list_blob_records
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.directories import Directory
 from refbank.system.cores import count_available_cores
@@ -77,19 +77,17 @@ async def upload_record_blobs(
     part_type: PartType,
     records: Sequence[LedgerRecord],
     old_directories: Sequence[Path],
-) -> None:
-    """Upload the patches of those `records` that no other one of them replaces."""
-    name, latest = part_type.name, dict[str, LedgerRecord]()
-    apply_records(latest, records)
-    blob_records = [record for record in latest.values() if record.blob]
+) -> list[LedgerRecord]:
+    """Upload the patches of the current `records`, and return those without an intact copy."""
+    name, blob_records, damaged = part_type.name, list_blob_records(records), []
     if blob_records:  # Opening creates a directory, and the backup may be read-only.
         blobs = open_record_blobs(directory, part_type)
         blobs.keeps_corrupt_files = True
     for record in blob_records:
         try:
-            paths = old_directories if blobs.find_missing([digest := str(record.blob)]) else ()
+            paths = () if blobs.verify(digest := str(record.blob)) else old_directories
             source = find_old_blob(paths, part_type, digest) or blobs
             await restore.upload_record_blob(name, source, digest)
         except MissingBlobError:
-            message = f"the patches of {record.key} of part_type={name!r} are missing or corrupt"
-            print(f"warning: {message}; add them again", file=sys.stderr)
+            damaged.append(record)
+    return damaged

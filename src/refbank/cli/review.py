@@ -33,12 +33,12 @@ from refbank.cli.selection import (
     print_preview,
 )
 from refbank.client.calls.ledger import PUBLICATION_TIMEOUT_SECONDS
-from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.decision_replies import RejectionReply
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.reviews import HeldContribution
+from refbank.protocol.selection import Selection
 
 Outcome = TypeVar("Outcome", Receipt, RejectionReply)
 

@@ -10,9 +10,9 @@ from typing import Annotated, TypeVar
 
 import typer
 
-from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import InvalidInputError
+from refbank.protocol.selection import Selection
 
 T = TypeVar("T")
 

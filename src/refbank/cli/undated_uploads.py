@@ -10,10 +10,10 @@ import sys
 from collections.abc import Iterator, Sequence
 
 from refbank.cli.output import format_time
-from refbank.client.selection import Selection
 from refbank.client.sync_client import Client
 from refbank.errors import NotFoundError
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.selection import Selection
 from refbank.protocol.version_gaps import VersionGap
 
 _MAX_LISTED_COUNT = 20  # of one station

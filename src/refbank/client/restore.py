@@ -13,9 +13,10 @@ from refbank.protocol.config_files import ClientConfig
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS, Connection, format_path
 from refbank.protocol.copy_waits import HolderNode
 from refbank.protocol.identity import Ancestor, ClusterIdentity
-from refbank.protocol.limits import PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
+from refbank.protocol.limits import MAX_JSON_BYTES, PAGE_SIZE, UPLOAD_PAGE_BYTES, validate_digest
 from refbank.protocol.messages import Credential, PartType, PartTypeRequest, Tombstone
 from refbank.protocol.records import LedgerRecord
+from refbank.protocol.removals import split_removals
 from refbank.storage.blobs import BlobStore
 
 _TRANSFER_TIMEOUT_SECONDS = 300.0
@@ -103,8 +104,7 @@ class RestoreClient:
     async def add_records(self, part_type: str | None, records: Sequence[LedgerRecord]) -> None:
         """Without `part_type`, they are the cluster's own."""
         path = "/v1/records" if part_type is None else format_path(part_type, "records")
-        for start in range(0, len(records), _REQUEST_RECORD_COUNT):
-            batch = records[start : start + _REQUEST_RECORD_COUNT]
+        for batch in split_removals(records, _REQUEST_RECORD_COUNT, MAX_JSON_BYTES // 2):
             await self._request("POST", path, int, _TRANSFER_TIMEOUT_SECONDS, message=batch)
 
     async def restore_pack(self, part_type: str, digest: str) -> None:

@@ -215,6 +215,7 @@ class Client:
     restore_orphans = _make_blocking(AsyncClient.restore_orphans)
     discard_orphans = _make_blocking(AsyncClient.discard_orphans)
     find_contributions = _make_blocking(AsyncClient.find_contributions)
+    retract_lost_uploads = _make_blocking(AsyncClient.retract_lost_uploads)
     retract_contributions = _make_blocking(AsyncClient.retract_contributions)
     list_receipt_keys = _make_blocking(AsyncClient.list_receipt_keys)
     list_contributions = _make_blocking(AsyncClient.list_contributions)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from refbank.banks.backup import BackupEntry, BackupIndex, has_deletion_record, open_backup_blobs
+from refbank.banks.backup import BackupEntry, BackupIndex, open_backup_blobs
 from refbank.banks.backup_decisions import DecisionFile
 from refbank.banks.store import PartTypeStore, iterate_chain, read_ledger_chunk, read_manifest
 from refbank.errors import InvalidInputError
@@ -21,7 +21,7 @@ from refbank.protocol.credentials import create_unlisted_credential
 from refbank.protocol.identity import classify_cluster, get_cluster_id
 from refbank.protocol.ledger import Removal
 from refbank.protocol.messages import PartType
-from refbank.protocol.records import LedgerRecord
+from refbank.protocol.records import LedgerRecord, has_deletion_record
 from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog

@@ -20,6 +20,7 @@ import psutil
 
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.deployment.recovered_tails import RecoveredTails, TailRecovery
+from refbank.deployment.stopped_nodes import wait_until_stopped
 from refbank.deployment.surviving_stores import merge_snapshots, request_snapshot
 from refbank.errors import (
     ConflictError,
@@ -498,6 +499,7 @@ async def recover_cluster(
     if not config.member.is_voter:
         raise InvalidInputError(f"node {config.node_id} does not vote; choose a voting node")
     check_file_owner(config.data_directory / STATE_FILE_NAME)
+    await asyncio.to_thread(wait_until_stopped, config)
     check_own_disk(config)
     if load_label(config).identity is None:
         raise ConflictError(

@@ -16,7 +16,10 @@ def _get_policy_rank(state: ChannelState) -> tuple[int, bool, int]:
 
 
 def _unite_suspensions(suspensions: list[Suspension]) -> Suspension | None:
-    return max(suspensions, key=lambda s: (s.lost_revision, msgspec.json.encode(s)), default=None)
+    def get_rank(item: Suspension) -> tuple[int, bool, bytes]:
+        return item.lost_revision, not item.is_repeated, msgspec.json.encode(item)
+
+    return max(suspensions, key=get_rank, default=None)
 
 
 def unite_channel_states(

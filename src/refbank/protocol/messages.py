@@ -87,6 +87,8 @@ class Tombstone(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     ends_credentials: bool = False
     was_empty: bool = False  # It had no ledger entry, so each entry under its ID is an orphan.
     creation_epoch: int = 0  # Entries from an earlier epoch are a lost part type's orphans.
+    # What the deletion has destroyed although no backup had it, so that `--undelete` lacks it.
+    lost_decisions: tuple[Literal["removals", "records"], ...] = ()
 
 
 class Member(

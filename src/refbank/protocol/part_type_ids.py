@@ -19,6 +19,7 @@ import msgspec
 from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
 from refbank.protocol.messages import Credential, PartType, Tombstone
 
+LOST_DELETION_REASON = "repeats a deletion that a restore or a recovery has lost"
 _SUFFIX_PATTERN = re.compile(r"@([1-9][0-9]{0,8})-([0-9a-f]{8})")
 NEW_DIRECTORY_ADVICE = (
     "a new state_directory. In a service with other_part_types, move only this part type's files "

@@ -59,6 +59,8 @@ class AuditedAction(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     action: AuditAction
     description: str  # of what it affects, for people
     operator: str | None = None  # the person whom a station has named
+    # The ID of a deleted part type and its Removal as JSON, if a backup lacked removals of it.
+    kept_removal: tuple[str, str] | None = None
 
 
 class StoredPart(
@@ -131,6 +133,15 @@ class StoredHolder(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     presented_epoch_id: str | None = None
 
 
+class StoredSelection(msgspec.Struct, frozen=True, kw_only=True, tag="retracted_selection"):
+    """See retracted_selections.py."""
+
+    station_pattern: str | None
+    since: float | None
+    until: float | None
+    first_version: int  # of the epoch in which it was retracted
+
+
 class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag="record"):
     record_id: RecordId
     author: str
@@ -150,6 +161,7 @@ class LedgerRecord(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         | StoredCopies
         | KeptCopies
         | StoredHolder
+        | StoredSelection
         | None
     ) = None
     blob: BlobDigest | None = None  # patches, which are kept until the record is replaced
@@ -265,6 +277,12 @@ def is_near_limit(value: int, limit: int, increment: int = 1) -> bool:
     return value > limit - _MAX_CONCURRENT_COUNT * increment
 
 
+def has_deletion_record(records: Iterable[LedgerRecord], part_type_id: str) -> bool:
+    """Return whether the audit log lists the deletion. It still does after `--undelete`."""
+    expected = AuditedAction(action="deletion", description=f"part_type_id={part_type_id}")
+    return any(record.audit == expected for record in records)
+
+
 def unite_records(records: Iterable[LedgerRecord]) -> list[LedgerRecord]:
     return list({record.record_id: record for record in records}.values())
 
@@ -275,6 +293,12 @@ def apply_records(latest: dict[str, LedgerRecord], records: Iterable[LedgerRecor
         if record.key is not None:
             pair = (record, latest.get(record.key, record))
             latest[record.key] = max(pair, key=lambda item: (item.sequence, item.record_id))
+
+
+def list_blob_records(records: Iterable[LedgerRecord]) -> list[LedgerRecord]:
+    """Return the records that have a blob, and that no other one replaces."""
+    apply_records(latest := dict[str, LedgerRecord](), records)
+    return [record for record in latest.values() if record.blob]
 
 
 def list_live_blobs(latest: Mapping[str, LedgerRecord]) -> list[str]:

@@ -10,7 +10,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta
@@ -30,6 +30,7 @@ from refbank.protocol.origins import Approval, Original, Origins
 from refbank.protocol.withdrawals import MAX_WITHDRAWN_ROW_COUNT
 
 # Tails, entry copies and signed pages store a removal in the format of release 0.5.0 if it has one.
+_Item = TypeVar("_Item")  # a removal, or a record that holds one
 StoredRemoval = Retraction | Withdrawal | Removal
 
 
@@ -116,10 +117,10 @@ def unite_removals(items: Iterable[StoredRemoval]) -> list[Removal]:
 
 
 def split_removals(
-    removals: Iterable[Removal], max_count: int, max_bytes: int
-) -> Iterator[list[Removal]]:
+    removals: Iterable[_Item], max_count: int, max_bytes: int
+) -> Iterator[list[_Item]]:
     """Yield consecutive batches within both limits. One that is larger by itself comes alone."""
-    batch, byte_count = list[Removal](), 0
+    batch, byte_count = list[_Item](), 0
     for removal in removals:
         size = len(msgspec.json.encode(removal))
         if batch and (len(batch) == max_count or byte_count + size > max_bytes):

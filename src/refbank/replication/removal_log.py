@@ -14,7 +14,7 @@ from refbank.protocol.signed_removals import RemovalCheck, RemovalPage, RemovalQ
 from refbank.system.files import create_directory, read_checked_file, write_checked_file
 
 REMOVALS_DIRECTORY_NAME = "signed-removals-1"  # 1 is the format version
-MAX_PAGE_COUNT = 1024  # A new page then overwrites the oldest.
+_WRAPPED_PAGE_COUNT = 1024  # Up to release 0.6.0, a further page overwrote the oldest.
 
 
 class _State(msgspec.Struct, frozen=True, kw_only=True):
@@ -24,7 +24,7 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     after_version: int = 0
     offset: int = 0
 
-    page_count: int = 0  # including overwritten pages
+    page_count: int = 0
     # Page indices. The pages from one of them up to the next belong to one chain of versions.
     chain_starts: tuple[int, ...] = (0,)
     check_id: str = ""  # of the last `start_check`
@@ -57,7 +57,14 @@ class RemovalLog:
         return self._state.needs_check
 
     def _get_page_path(self, index: int) -> Path:
-        return self._directory / f"page-{index % MAX_PAGE_COUNT}"
+        return self._directory / f"page-{index}"
+
+    def _read_page(self, index: int) -> bytes | None:
+        path = self._get_page_path(index)
+        encoded = self._unstored_pages.get(path) or read_checked_file(path)
+        if encoded is None and index >= _WRAPPED_PAGE_COUNT and not path.exists():
+            return read_checked_file(self._get_page_path(index % _WRAPPED_PAGE_COUNT))
+        return encoded
 
     def _store_state(self, state: _State) -> None:
         self._state, self.has_unstored_state = state, True
@@ -117,9 +124,8 @@ class RemovalLog:
         """Return the page to present next, or None at the end of a pass over the pages."""
         if not self.needs_check:
             return None
-        while self._unchecked_count > max(self._state.page_count - MAX_PAGE_COUNT, 0):
-            path = self._get_page_path(self._unchecked_count - 1)
-            if encoded := self._unstored_pages.get(path) or read_checked_file(path):
+        while self._unchecked_count > 0:
+            if encoded := self._read_page(self._unchecked_count - 1):
                 return msgspec.json.decode(encoded, type=SignedRemovals)
             self._unchecked_count -= 1
         self._unchecked_count, self._recheck_count = self._recheck_count, 0

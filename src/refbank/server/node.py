@@ -58,6 +58,7 @@ from refbank.server.distribution.sender import BlobSender
 from refbank.server.identity.monitor import IdentityMonitor
 from refbank.server.identity.poller import create_node_transport
 from refbank.server.identity.store import confine_store
+from refbank.server.ingest.catalog_witness import CatalogWitness
 from refbank.server.ingest.head_witness import HeadWitness
 from refbank.server.ingest.ingest import Ingest
 from refbank.server.ingest.lost_decisions import LostDecisions
@@ -127,6 +128,7 @@ class Node:
             config.data_directory,
         )
         self.peers = Peers(config.member, self.catalog, self.transport, self.get_state, removal)
+        self._catalog_witness = CatalogWitness(self.catalog, self.peers, config.data_directory)
         self._announcer = MemberAnnouncer(self.catalog, self.peers, self.transport)
         has_storage = config.member.group is not None
         self._store = (
@@ -433,6 +435,7 @@ class Node:
         else:
             witness = HeadWitness(self.catalog, peers)
             loops.append(run_periodically(witness.present_heads, 1.0, changed))
+        loops.append(run_periodically(self._catalog_witness.present_catalogs, 2.0))
         if self.config.member.is_scoring_only:
             removals = RemovalWitness(self.catalog, peers, self.config.data_directory)
             loops.append(run_periodically(removals.update_logs, 2.0))

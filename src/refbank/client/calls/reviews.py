@@ -17,7 +17,6 @@ from refbank.client.calls.ledger import (
     convert_retraction_result,
     format_contribution_path,
 )
-from refbank.client.selection import Selection
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
@@ -30,6 +29,7 @@ from refbank.protocol.decision_replies import (
 from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.messages import BulkRetractionRequest
+from refbank.protocol.retracted_selections import SelectionRetraction
 from refbank.protocol.reviews import (
     HeldContribution,
     KeepRequest,
@@ -38,6 +38,7 @@ from refbank.protocol.reviews import (
     NoveltyRanking,
     RejectionRequest,
 )
+from refbank.protocol.selection import Selection
 
 _BULK_TIMEOUT_SECONDS = 120.0
 
@@ -212,6 +213,30 @@ class ReviewCalls(LedgerCalls):
                 results += map(convert_retraction_result, bodies)
         return results + await self._retract_singly(
             part_type, ids[len(results) :], reason, timeout_seconds
+        )
+
+    async def retract_lost_uploads(
+        self,
+        part_type: str,
+        *,
+        reason: str,
+        station_pattern: str | None = None,
+        since: float | None = None,
+        until: float | None = None,
+        timeout_seconds: float = TIMEOUT,
+    ) -> float:
+        """Retract each matching upload that a restore or a recovery has lost, once it returns as
+        an orphan or with its receipt. Return the cluster's time. New uploads are not affected."""
+        message = create_message(
+            SelectionRetraction,
+            station_pattern=station_pattern,
+            since=since,
+            until=until,
+            reason=reason,
+        )
+        path = format_path(part_type, "retracted-selections")
+        return await self._request_ledger(
+            part_type, "POST", path, float, timeout_seconds, message=message
         )
 
     async def _retract_singly(

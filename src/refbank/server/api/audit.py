@@ -113,8 +113,8 @@ class AuditApi:
 
     async def keep_audit_entries(self, request: web.Request) -> web.Response:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        await self._node.disk.watch_request(self._log.keep_entries(archive))
-        return web.Response()
+        keeping = self._log.keep_entries(archive)
+        return create_json_response(await self._node.disk.watch_request(keeping))
 
     async def store_audit_copies(self, request: web.Request) -> web.Response:
         storing = self._records.store_copies(await read_message(request, list[LedgerRecord]))

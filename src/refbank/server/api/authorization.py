@@ -20,6 +20,7 @@ from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
 from refbank.server.distribution.report_batches import BATCH_PATH
 from refbank.server.identity.poller import IDENTITY_PATH
+from refbank.server.ingest.catalog_witness import CATALOG_CHECKS_PATH
 from refbank.server.ingest.head_witness import HEAD_CHECKS_PATH
 from refbank.server.ingest.removal_witness import PRESENTATIONS_PATH
 from refbank.server.keyring import Caller
@@ -61,7 +62,7 @@ _SCORING_PATHS = frozenset(
     }
 )
 # All that a scoring-only node may call with its own credential. None changes stored data, except
-# that a head which the cluster has signed and lost records a rollback, and such removals recur.
+# that a head which the cluster has signed and lost records a rollback, and such decisions recur.
 # A presentation only ends the wait for scoring-only nodes' copies.
 SCORER_CALLS = frozenset(
     {
@@ -69,6 +70,7 @@ SCORER_CALLS = frozenset(
         ("POST", BATCH_PATH),
         ("POST", HEAD_CHECKS_PATH),
         ("POST", PRESENTATIONS_PATH),
+        ("POST", CATALOG_CHECKS_PATH),
         ("POST", PART_TYPE + "/removal-checks"),
         ("GET", PART_TYPE + "/signed-removals"),
         *(("GET", path) for path in _SCORING_PATHS),

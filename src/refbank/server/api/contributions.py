@@ -37,6 +37,7 @@ from refbank.protocol.messages import BulkRetractionRequest, RetractionRequest
 from refbank.protocol.npy import decode_array
 from refbank.protocol.origins import decode_origins
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
+from refbank.protocol.retracted_selections import SelectionRetraction
 from refbank.protocol.reviews import BATCH_IDS_HEADER, WAS_HELD_HEADER, parse_batch_ids
 from refbank.protocol.uploads import UploadQuery
 from refbank.scoring.scorer import check_extractor
@@ -63,8 +64,9 @@ from refbank.server.api.routes import (
 from refbank.server.api.uploads import MAX_UPLOAD_BYTES, UploadApi
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_first_version
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7, decode_first_version
 from refbank.server.ingest.ingest import Ingest
+from refbank.server.ingest.retracted_selections import create_selection_record
 from refbank.server.ingest.retractions import Retractions
 from refbank.server.node import Node
 
@@ -104,6 +106,13 @@ class ContributionApi:
             Endpoint("GET", item, self.get_contribution, EVERYONE, "group"),
             Endpoint("PUT", item + "/retraction", self.retract_contribution, REMOVERS, "group"),
             Endpoint("GET", unmatched, self.list_unmatched_retractions, READERS, "group"),
+            Endpoint(
+                "POST",
+                PART_TYPE + "/retracted-selections",
+                self.retract_selection,
+                REVIEWERS,
+                "group",
+            ),
             Endpoint(
                 "POST",
                 PART_TYPE + "/retractions",
@@ -279,6 +288,14 @@ class ContributionApi:
         ]
         ledger = await self._open_retractions(request)
         return create_json_response(await ledger.retract_contributions(retractions))
+
+    async def retract_selection(self, request: web.Request) -> web.Response:
+        message = await read_message(request, SelectionRetraction)
+        await self._node.feature_level.require_level(FEATURE_LEVEL_0_7, "retract lost uploads")
+        archive, _ = await self._open_ledger(request)
+        record = await create_selection_record(archive, message, request[CREDENTIAL_KEY].subject)
+        await self._node.records.add_records(archive, [record])
+        return create_json_response(record.created_at)
 
     async def list_unmatched_retractions(self, request: web.Request) -> web.Response:
         ledger = await self._open_retractions(request)

@@ -19,7 +19,9 @@ from refbank.server.api.requests import (
     read_message,
 )
 from refbank.server.api.routes import CONTRIBUTORS, EVERYONE, NODES, PART_TYPE, Endpoint
+from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.member_announcements import MAX_CATALOG_BYTES
+from refbank.server.ingest.catalog_witness import CATALOG_CHECKS_PATH, add_lost_decisions
 from refbank.server.ingest.head_witness import HEAD_CHECKS_PATH
 from refbank.server.ingest.rollbacks import is_signed_by, read_own_statement, read_related_statement
 from refbank.server.node import Node
@@ -40,6 +42,7 @@ class HeadApi:
                 accepts_lost_part_type=True,
             ),
             Endpoint("POST", HEAD_CHECKS_PATH, self.check_node_heads, NODES),
+            Endpoint("POST", CATALOG_CHECKS_PATH, self.check_node_catalog, NODES),
         ]
 
     async def get_signed_head(self, request: web.Request) -> web.Response:
@@ -109,4 +112,17 @@ class HeadApi:
             if is_in_group and not is_current:
                 with contextlib.suppress(NotFoundError):  # The part type was deleted.
                     await self._check_head(request, name, head)
+        return web.Response()
+
+    async def check_node_catalog(self, request: web.Request) -> web.Response:
+        """Repeat the revocations and deletions of another node's earlier catalog."""
+        node = self._node
+        update = await read_message(request, CatalogUpdate, MAX_CATALOG_BYTES)
+        if node.rejoin is None or not node.is_admitted:
+            raise UnavailableError(f"node {node.config.node_id} is no admitted storage node")
+        public_keys = await node.receipt_signer.list_trusted_keys(node.coordinator)
+        public_keys += [key.public_key for key in node.keyring.private_keys]
+        await add_lost_decisions(
+            node.coordinator, update, public_keys, request[CREDENTIAL_KEY].subject
+        )
         return web.Response()

@@ -207,14 +207,16 @@ class PartTypeApi:
             parse_parameters(request.query, DeletionQuery),
         )
         await self._coordinator.refresh_catalog()
+        kept_revision = None
         if current := self._node.catalog.part_types.get(name):
-            await self._node.audit_log.prepare_deletion(self._coordinator, current)
+            kept_revision = await self._node.audit_log.prepare_deletion(self._coordinator, current)
         tombstone = await part_types.delete_part_type(
             self._coordinator,
             name,
             query.part_type_id,
             request[CREDENTIAL_KEY].subject,
             reason=query.reason,
+            kept_revision=kept_revision,
         )
         return await self._confirm_change(name, tombstone)
 

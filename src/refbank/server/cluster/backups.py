@@ -13,6 +13,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -42,6 +43,7 @@ _POLL_INTERVAL_SECONDS = 0.05
 _BATCH_SIZE = 100  # records in one transaction
 _LISTED_DECISION_COUNT = 10  # in a problem's message
 _COMBINED_ID = "combined"
+_REMOVAL_KINDS = ("retraction", "withdrawal", "rejection")
 _SINGLE_RUN_ID = "single-run"
 _POSITION_KEYS = (keys.CLUSTER_ID, keys.EPOCH)
 _CHANGE_KEYS = (keys.CATALOG_CHANGED, keys.AUDIT_CHANGED)
@@ -93,6 +95,18 @@ def decode_pending_records(records: Mapping[str, Record]) -> dict[str, PendingRe
         for key, record in records.items()
         if key.startswith(keys.PENDING_DECISIONS)
     }
+
+
+def list_unsaved_kinds(records: Mapping[str, Record]) -> set[Literal["removals", "records"]]:
+    """Return what a cluster's backup may lack. `records` has one subject's pending records."""
+    state = decode_backup_state(records)
+    if state.has_unlisted_decisions:
+        return {"removals", "records"}
+    pending = decode_pending_records(records) if state.has_backup or state.is_restored else {}
+    kinds = {record.decision.kind for record in pending.values()} - {"deletion"}
+    if any(record.count > 1 for record in pending.values()):
+        return {"removals", "records"}
+    return {"removals" if kind in _REMOVAL_KINDS else "records" for kind in kinds}
 
 
 def _decode_store_position(snapshot: TransactionResult) -> StorePosition:
@@ -176,12 +190,19 @@ class Backups:
     async def record_restore(self, has_later_decisions: bool = False) -> None:
         """Report the decisions from now on. The earlier ones are those of the restore."""
         await self._mark_catalog()
-        state = BackupState(is_restored=True, has_unlisted_decisions=has_later_decisions)
-        await self._coordinator.transact(
-            conditions={keys.BACKUP_STATE: 0},
-            puts={keys.BACKUP_STATE: msgspec.json.encode(state)},
-            deletes=[keys.PENDING_DECISIONS],
-        )
+        while True:
+            snapshot = await self._coordinator.transact(reads=[keys.BACKUP_STATE])
+            state = decode_backup_state(snapshot.records)  # A refused backup has stored one too.
+            if state.has_backup:  # It has tracked the restore's decisions as well.
+                return
+            state = replace(state, is_restored=True, has_unlisted_decisions=has_later_decisions)
+            result = await self._coordinator.transact(
+                conditions={keys.BACKUP_STATE: snapshot.get_revision(keys.BACKUP_STATE)},
+                puts={keys.BACKUP_STATE: msgspec.json.encode(state)},
+                deletes=[] if state.followers else [keys.PENDING_DECISIONS],
+            )
+            if result.succeeded:
+                return
 
     async def register_follower(self, follower_id: str, heartbeat: FollowerHeartbeat) -> str:
         """Return the ID of the registration, which stays while the heartbeats are in time."""

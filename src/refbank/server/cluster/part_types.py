@@ -31,9 +31,10 @@ from refbank.protocol.part_type_ids import (
     resolve_first_id,
     round_deletion_time,
 )
-from refbank.protocol.records import AuditAction
+from refbank.protocol.records import AuditAction, LedgerRecord, StoredDefect, StoredPart
 from refbank.server.cluster import keys
 from refbank.server.cluster.audit_records import Attribution, format_subject
+from refbank.server.cluster.backups import list_unsaved_kinds
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
     Catalog,
@@ -46,7 +47,7 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.copy_wait_keys import encode_wait_boundary
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.group_choice import select_group
-from refbank.server.cluster.pending_decisions import encode_pending_decision
+from refbank.server.cluster.pending_decisions import encode_pending_decision, format_pending_key
 from refbank.storage.metadata import TransactionResult
 
 _SHARD_BYTES = 2**30  # On hard data, 2 shards cost about 18% less search time than 4.
@@ -330,6 +331,14 @@ async def configure_part_type(
     )
 
 
+def _has_decisions(snapshot: TransactionResult, name: str) -> bool:
+    """Return whether a person has added a record. A station sends its other ones again."""
+    prefix = keys.format_record_prefix(name)
+    values = (item.value for key, item in snapshot.records.items() if key.startswith(prefix))
+    records = (msgspec.json.decode(value, type=LedgerRecord) for value in values)
+    return any(r.audit or isinstance(r.value, StoredPart | StoredDefect) for r in records)
+
+
 async def delete_part_type(
     coordinator: Coordinator,
     name: str,
@@ -339,6 +348,7 @@ async def delete_part_type(
     reason: str | None = None,
     is_replacement: bool = False,
     ends_credentials: bool = True,
+    kept_revision: int | None = None,
 ) -> Tombstone:
     """Replace all of the part type's metadata with a tombstone, in one transaction.
 
@@ -346,14 +356,19 @@ async def delete_part_type(
     same tombstone, and never deletes a later part type of that name.
 
     With `is_replacement`, the part type must be empty, and its removals pass to its successor.
+    The cluster's own records have the removals up to `kept_revision`, which a backup may lack.
     """
     parse_generation(validate_name(name, "part_type"), part_type_id)
     key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
-    checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name]
+    # A commit deletes the first key, and only a removal of rows writes the second.
+    removal_keys = [keys.format_removal_revision_key(name), keys.REMOVAL_MARKERS + name]
+    checked_keys = [key, rollback_key, keys.PART_TYPES + name, keys.HEADS + name, *removal_keys]
     kept_prefixes = _REMOVAL_PREFIXES if is_replacement else ()
     pending_key, epoch_key = keys.PENDING + name, keys.CREATION_EPOCHS + name
+    reads = [*checked_keys, pending_key, epoch_key, keys.BACKUP_STATE, format_pending_key(name)]
+    reads += [keys.format_record_prefix(name)] * is_replacement
     while True:
-        snapshot = await coordinator.transact(reads=[*checked_keys, pending_key, epoch_key])
+        snapshot = await coordinator.transact(reads=reads)
         tombstones = decode_tombstones(snapshot.records, name)
         part_type, head = (
             decode_part_type(snapshot.records, name),
@@ -370,6 +385,9 @@ async def delete_part_type(
                 f"the cluster has lost versions of part_type={name!r}; run `refbank cluster "
                 "recover` first"
             )
+        lost_decisions = list_unsaved_kinds(snapshot.records)
+        if kept_revision and max(map(snapshot.get_revision, removal_keys)) <= kept_revision:
+            lost_decisions.discard("removals")
         epoch_record = snapshot.records.get(epoch_key)
         tombstone = Tombstone(
             name=name,
@@ -381,8 +399,15 @@ async def delete_part_type(
             ends_credentials=ends_credentials,
             was_empty=head is None and pending_key not in snapshot.records,
             creation_epoch=int(epoch_record.value) if epoch_record else 0,
+            lost_decisions=tuple(sorted(lost_decisions)),
         )
         conditions = {k: snapshot.get_revision(k) for k in checked_keys}
+        if is_replacement and _has_decisions(snapshot, name):
+            raise ConflictError(
+                f"part_type={name!r} exists with part_type_id={part_type_id!r}, which has a "
+                "policy, evaluation parts or defects; `refbank part-type delete` discards them and "
+                "frees the name, so add them again afterwards"
+            )
         if tombstone.was_empty:
             conditions[pending_key] = 0
         elif is_replacement:

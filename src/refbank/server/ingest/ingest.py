@@ -32,6 +32,7 @@ from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head, decode_part_type
 from refbank.server.ingest.ledger import Ledger
+from refbank.server.ingest.retracted_selections import retract_if_selected
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.ingest_decision import (
@@ -189,6 +190,8 @@ class Ingest(Ledger):
     ) -> bool:
         """Append `entry` and end its review. Return False if `snapshot` is outdated."""
         name, rows = self._name, upload.rows
+        if was_lost := entry.was_orphan or entry.resent_at is not None:
+            await retract_if_selected(self._archive, entry.receipt)
         reset_keys = await self._replicate_blob(snapshot.result, entry.blob, content)
         targets = rows.list_targets()
         entries: list[Entry] = [*filter(None, [upload.audit_record]), entry]
@@ -225,6 +228,8 @@ class Ingest(Ledger):
         )
         entries[:0] = (convert_to_stored(r) for r in in_tail if resolve_removals([r], rows))
         await self._archive.replicate_entries(entries)
+        if was_lost:
+            await retract_if_selected(self._archive, entry.receipt)
         if held is not None:
             await self.held_writer.delete_held_blob(held)
         return True

@@ -23,9 +23,12 @@ from refbank.protocol.records import (
 )
 from refbank.protocol.removals import describe_target
 from refbank.server.archive.archive import Archive
+from refbank.server.cluster import keys
 from refbank.server.cluster.audit_records import Attribution, format_subject
+from refbank.server.cluster.backups import list_unsaved_kinds
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.pending_decisions import format_pending_key
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.quality.cluster_records import ClusterRecords
@@ -38,13 +41,17 @@ _KEEPING_TIMEOUT_SECONDS = 15.0
 logger = logging.getLogger(__name__)
 
 
-def _convert_removal(removal: Removal) -> LedgerRecord:
+def _convert_removal(removal: Removal, part_type_id: str | None) -> LedgerRecord:
+    """With `part_type_id`, the entry holds the whole removal, for `restore --undelete`."""
+    kept = (part_type_id, msgspec.json.encode(removal).decode()) if part_type_id else None
     return LedgerRecord(
         record_id=removal.removal_id,
         author=removal.author,
         reason=removal.reason,
         created_at=removal.created_at,
-        audit=AuditedAction(action=removal.kind, description=describe_target(removal)),
+        audit=AuditedAction(
+            action=removal.kind, description=describe_target(removal), kept_removal=kept
+        ),
     )
 
 
@@ -67,7 +74,9 @@ def _create_entries(records: Iterable[LedgerRecord], name: str | None = None) ->
     return sorted(entries.values(), key=lambda entry: (entry.created_at, entry.entry_id))
 
 
-async def _read_ledger_records(archive: Archive) -> list[LedgerRecord]:
+async def _read_ledger_records(
+    archive: Archive, *, keeps_removals: bool = False
+) -> list[LedgerRecord]:
     removals, records = list[Removal](), list[LedgerRecord]()
     cursor: int | None = 0
     while cursor is not None:
@@ -79,7 +88,9 @@ async def _read_ledger_records(archive: Archive) -> list[LedgerRecord]:
         records, cursor = records + page.records, page.next_after_version
     # The last record of an ID counts, and a part of a split retraction lacks its author.
     removals.sort(key=lambda removal: removal.author != PARTIAL_RETRACTION_AUTHOR)
-    return [*map(_convert_removal, removals), *(record for record in records if record.audit)]
+    part_type_id = archive.part_type_id if keeps_removals else None
+    converted = (_convert_removal(removal, part_type_id) for removal in removals)
+    return [*converted, *(record for record in records if record.audit)]
 
 
 class AuditLog:
@@ -142,25 +153,34 @@ class AuditLog:
         ]
         await self._add_records(archive, records)
 
-    async def keep_entries(self, archive: Archive) -> None:
-        """Copy the newest entries of the part type's ledger to the cluster's own records."""
-        records = sorted(
-            unite_records(await _read_ledger_records(archive)), key=lambda r: r.created_at
-        )
-        kept = self._assign_subject(archive, records[-MAX_KEPT_ENTRY_COUNT:])
-        await self._cluster_records.add_records(kept)
+    async def keep_entries(self, archive: Archive) -> int | None:
+        """Copy the newest entries of the part type's ledger to the cluster's own records.
 
-    async def prepare_deletion(self, coordinator: Coordinator, part_type: PartType) -> None:
-        """Let a node of its group keep the entries. One whose data is lost is still deletable."""
+        Return the store's revision up to which they have every removal that a backup lacks.
+        """
+        reads = [keys.BACKUP_STATE, format_pending_key(archive.name)]
+        snapshot = await archive.coordinator.transact(reads=reads)
+        keeps_removals = "removals" in list_unsaved_kinds(snapshot.records)
+        records = unite_records(await _read_ledger_records(archive, keeps_removals=keeps_removals))
+        records.sort(key=lambda record: record.created_at)
+        omitted, kept = records[:-MAX_KEPT_ENTRY_COUNT], records[-MAX_KEPT_ENTRY_COUNT:]
+        await self._cluster_records.add_records(self._assign_subject(archive, kept))
+        is_complete = keeps_removals and not any(r.audit and r.audit.kept_removal for r in omitted)
+        return snapshot.revision if is_complete else None
+
+    async def prepare_deletion(self, coordinator: Coordinator, part_type: PartType) -> int | None:
+        """Let a node of its group run `keep_entries`. One whose data is lost is still deletable."""
         path, peers = KEPT_ENTRIES_PATH.format(part_type=part_type.name), coordinator.peers
         members = peers.list_admitted(coordinator.catalog.list_group(part_type.group))
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_KEEPING_TIMEOUT_SECONDS):
                 for member in members:
                     with contextlib.suppress(RefbankError):
-                        await peers.call_peer(member, "POST", path)
-                        return
+                        body = await peers.call_peer(member, "POST", path)
+                        # The reply of release 0.6.0 is empty.
+                        return msgspec.json.decode(body, type=int | None) if body else None
         logger.warning("part_type=%s is deleted with its ledger's audit entries", part_type.name)
+        return None
 
     async def list_cluster_entries(self) -> list[AuditEntry]:
         return _create_entries(await self._cluster_records.list_records())

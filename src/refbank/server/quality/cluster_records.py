@@ -11,6 +11,7 @@ from pathlib import Path
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.records import LedgerRecord
+from refbank.protocol.removals import split_removals
 from refbank.quorum import compute_majority
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.cluster import keys
@@ -27,15 +28,15 @@ from refbank.server.ledger.tail import select_records
 AUDIT_COPIES_PATH = "/internal/audit-copies"
 AUDIT_DIRECTORY_NAME = "audit"
 _BATCH_RECORD_COUNT = 100  # The metadata store limits a transaction's operations.
+_MAX_BATCH_BYTES = 1_000_000
 _RECONCILIATION_INTERVAL_SECONDS = 3600.0
 _CONFIRMATION_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
 
-def _split_records(records: Sequence[LedgerRecord]) -> list[Sequence[LedgerRecord]]:
-    starts = range(0, len(records), _BATCH_RECORD_COUNT)
-    return [records[start : start + _BATCH_RECORD_COUNT] for start in starts]
+def _split_records(records: Sequence[LedgerRecord]) -> list[list[LedgerRecord]]:
+    return list(split_removals(records, _BATCH_RECORD_COUNT, _MAX_BATCH_BYTES))
 
 
 class ClusterRecords:
@@ -83,7 +84,8 @@ class ClusterRecords:
         try:
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
                 records = sorted(await self.list_records(subject), key=lambda r: r.created_at)
-                await self._replicate_records(records[-_BATCH_RECORD_COUNT:])
+                for batch in _split_records(records[-_BATCH_RECORD_COUNT:]):
+                    await self._replicate_records(batch)
         except (UnavailableError, TimeoutError) as error:
             logger.warning("the audit records of %s have no copies yet: %r", subject, error)
             self._reconciliation_due_at = 0.0

@@ -147,6 +147,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [The two metadata stores](metadata-stores.md)
 - [Deleting a part type, and reusing its name](part-type-lifecycle.md)
 - [Moving a part type between storage groups](part-type-moves.md)
+- [One union for every restore and recovery](one-union.md)
 - [Retractions and revocations that a backup lacks](restore-safety.md)
 - [A cluster that has gone back in time](rollbacks.md)
 

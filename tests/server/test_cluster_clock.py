@@ -60,3 +60,13 @@ def test_a_selection_by_time_finds_the_uploads_of_a_node_whose_clock_is_behind(t
                 rows = np.full((1, 4), index, np.float32)
                 node_client.submit_contribution("p", rows, station_id=f"s{index}", sequence=1)
         assert len(client.find_contributions("p", since=since)) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other clock shows the error")
+def test_a_selection_by_time_finds_the_uploads_of_a_sole_node_whose_clock_is_behind(tmp_path):
+    environment = install_startup_code(tmp_path / "clock", SLOW_CLOCK)
+    with LocalCluster(tmp_path / "cluster", 1, environment=environment) as cluster:
+        client, since = cluster.create_client(), time.time() - 60
+        client.create_part_type("p", 4, 100)
+        client.submit_contribution("p", np.ones((1, 4), np.float32), station_id="s", sequence=1)
+        assert client.find_contributions("p", since=since)

@@ -18,6 +18,7 @@ from refbank.server.ingest.ingest import Ingest
 from refbank.server.ledger.ingest_decision import Upload
 from refbank.server.review import removed_rows
 from refbank.server.review.copy_rule import list_neighbors
+from refbank.server.review.copy_screen import CopyView
 from refbank.server.review.removed_outliers import OutlierScan
 from refbank.server.review.removed_rows import RemovedContribution, RemovedRows
 from refbank.simulation.mixture import PROFILES, Mixture
@@ -328,6 +329,17 @@ async def test_an_upload_is_screened_again_after_a_removal_is_published(
     monkeypatch.setattr(Ingest, "_write_blob", remove_defect_first)
     with pytest.raises(HeldForReviewError, match="retracted vector_id=500"):
         await submit_rows("b", defect)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search follows the removal")
+async def test_a_copy_is_guarded_once_the_removal_is_acknowledged(nodes, create_rows):
+    defect = 10 * create_rows(1, 2)
+    for station_id, rows in ("seed", create_rows(500, 1)), ("b", defect + 0.01), ("a", defect):
+        query = ContributionQuery(station_id=station_id, sequence=1, skip_review=True)
+        receipt = await nodes[0].ingest.submit_contribution(query, rows)
+    await nodes[0].publish_version()
+    await nodes[0].retract_contribution(receipt)
+    assert (await CopyView.read_from_quorum(nodes[0].archive)).guarded_ids
 
 
 def test_the_copies_of_a_retired_part_type_are_not_listed_as_none(bank):

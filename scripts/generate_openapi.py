@@ -141,6 +141,7 @@ class Operation:
     response: Any  # a message type, Content, or a tuple of both
     body: Any = None
     query: Any = None
+    is_body_required: bool = True
 
 
 VECTORS = Content("A .npy array of real numbers whose last axis is the feature dimension.")
@@ -240,13 +241,15 @@ OPERATIONS = {
         SignedRemovals,
     ),
     "list_near_copies": Operation(
-        "List other stations' earlier near copies of removed rows, from a quorum.",
+        "List the earlier near copies of removed rows, from a quorum.",
         list[reviews.NearCopy],
     ),
     "keep_near_copies": Operation(
         "Record that a contribution's listed near copies are normal, and return them.",
         list[reviews.NearCopy],
+        body=reviews.KeepRequest,
         query=audit.RequiredReasonQuery,
+        is_body_required=False,
     ),
     "rank_novel_contributions": Operation(
         "List the recent contributions that were farthest from the bank, from a quorum.",
@@ -852,7 +855,7 @@ class DocumentBuilder:
         }
         if operation.body is not None:
             body = self.create_request_body(endpoint.max_body_bytes, operation.body)
-            result["requestBody"] = body
+            result["requestBody"] = body | {"required": operation.is_body_required}
         return result
 
     def create_request_body(self, max_bytes: int, body_types: Any) -> dict[str, Any]:

@@ -264,6 +264,14 @@ def test_a_list_from_before_a_decision_changes_neither_set():
         assert rows.may_be_in_version(rows.position.lineage, 9)
 
 
+def test_a_later_copy_is_held_before_the_earlier_one_is_listed(bank):
+    bank.publish_rows("b", bank.sample_defective_part())
+    removed_id = bank.publish_rows("a", bank.sample_defective_part())
+    bank.client.retract_contribution(bank.name, removed_id, reason="a scratch")
+    with pytest.raises(HeldForReviewError):
+        bank.publish_rows("b", bank.sample_defective_part())
+
+
 def test_the_patches_around_a_copied_defect_are_listed_with_it(bank):
     part = np.concatenate([DEFECT, 0.6 * DEFECT])  # The second one is no outlier.
     bank.publish_rows("b", np.concatenate([part + 0.01, bank.sample_rows(200)]))

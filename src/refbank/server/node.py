@@ -225,7 +225,6 @@ class Node:
         self.compaction_space = space = CompactionSpace(
             self.peers, placement, config.data_directory
         )
-        self._screens = Screens(self.scoring.score_bank)
         self.receipt_signer = ReceiptSigner(self.keyring.get_signing_key)
         self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
@@ -242,6 +241,7 @@ class Node:
             self.records.add_records,
         )
         self.reporter.add_problem_source(self.earlier_copies.list_problems)
+        self._screens = Screens(self.scoring.score_bank, self.earlier_copies.list_copies)
         self.audit_log = AuditLog(self.records, self.cluster_records)
         self.evaluation_sets = EvaluationSets(self.records, self.scoring)
         self.registrations = Registrations(self.records)

@@ -82,7 +82,7 @@ class ReviewApi:
 
     async def list_near_copies(self, request: web.Request) -> web.Response:
         archive = await self._open_archive(request)
-        return create_json_response(await self._node.earlier_copies.list_copies(archive))
+        return create_json_response(await self._node.earlier_copies.list_copies(archive, 0.0))
 
     async def keep_near_copies(self, request: web.Request) -> web.Response:
         contribution_id, archive = get_contribution_id(request), await self._open_archive(request)

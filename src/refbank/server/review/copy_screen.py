@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 
 import numpy as np
 
-from refbank.errors import NotFoundError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.messages import Credential, PartType
 from refbank.protocol.scores import ScoreQuery, ScoreResult
@@ -28,6 +28,7 @@ from refbank.vectors import VectorIds, Vectors
 _SAMPLE_ROW_COUNT = 4096
 _MAX_NEWEST_BYTES = 32 * 2**20
 _SEARCH_ROW_COUNT, _SEARCH_TIMEOUT_SECONDS = 4096, 10.0
+_LISTING_TIMEOUT_SECONDS = 15.0
 SEARCH_OPTIONS = CallOptions(
     "background", caller=Credential(credential_id="screening", role="node", subject="screening")
 )
@@ -35,6 +36,7 @@ SEARCH_OPTIONS = CallOptions(
 ScoreBank = Callable[
     [PartType, ScoreQuery, Vectors, VectorIds | None, CallOptions], Awaitable[ScoreResult]
 ]
+ListCopies = Callable[[Archive], Awaitable[object]]  # stores the earlier copies
 
 
 class CopyView:
@@ -65,7 +67,10 @@ class CopyView:
 
 
 class CopyScreen:
-    def __init__(self, archive: Archive, score_bank: ScoreBank) -> None:
+    def __init__(
+        self, archive: Archive, score_bank: ScoreBank, list_copies: ListCopies | None
+    ) -> None:
+        self._list_copies = list_copies
         self._archive, self._store, self._score_bank = archive, archive.store, score_bank
         self._cache: tuple[object, RemovedRows | None] = (None, None)
         self._cache_lock = CacheLock()
@@ -116,6 +121,14 @@ class CopyScreen:
             return Copies(vectors[:0], None)
         read_locally = self._archive.fetcher.read_locally
         copies = await read_locally(removed.find_copies, upload, vectors, vectors[:0])
+        if copies.has_near_rows and self._list_copies is not None:
+            # An earlier copy that is not listed yet would count as an accepted row.
+            with contextlib.suppress(RefbankError, TimeoutError):
+                async with asyncio.timeout(_LISTING_TIMEOUT_SECONDS):
+                    await self._list_copies(self._archive)
+            if (current := await self._update_removed_rows(tail)) not in (None, removed):
+                removed = current or removed
+                copies = await read_locally(removed.find_copies, upload, vectors, vectors[:0])
         if copies.reason is None:
             return copies
         # The sample lacks most live rows, such as a copy that an administrator has approved.

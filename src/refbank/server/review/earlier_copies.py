@@ -188,7 +188,9 @@ class EarlierCopies:
                 await search.lock.run_update(self._search_outliers(archive, search))
         return search
 
-    async def list_copies(self, archive: Archive) -> list[NearCopy]:
+    async def list_copies(
+        self, archive: Archive, max_age_seconds: float = _MAX_RESULT_AGE_SECONDS
+    ) -> list[NearCopy]:
         """Return the copies that no reviewer has kept or removed, as of a quorum's state."""
         await archive.coordinator.read_with_catalog()
         await archive.read_head()
@@ -201,7 +203,7 @@ class EarlierCopies:
                 "reactivate it first"
             )
         for _ in range(_MAX_REPETITION_COUNT):
-            search = await self._update_search(archive, 0.0)
+            search = await self._update_search(archive, max_age_seconds)
             # Another node may have listed a copy meanwhile, which the bank's search then omitted.
             await archive.coordinator.read_with_catalog()
             if search.state == _get_state(archive):

@@ -89,6 +89,7 @@ class Copies:
     reason: str | None  # to hold the upload; None without `rows`
     # What they resemble: each withdrawn row, and the first row of each retracted contribution.
     removed_ids: frozenset[int] = frozenset()
+    has_near_rows: bool = False  # that would be copies, if no live row were near them
 
 
 class Match(NamedTuple):
@@ -181,13 +182,14 @@ class RemovedRows:
 
     def _find_similar(
         self, rows: Vectors, live_rows: Vectors, compared: NDArray[np.intp], has_exemptions: bool
-    ) -> dict[int, tuple[int, float]]:
+    ) -> tuple[dict[int, tuple[int, float]], bool]:
         """Map each near copy of a `compared` row to that row's index and distance.
 
-        With `has_exemptions`, omit those that are also copies of another removed row.
+        Also return `Copies.has_near_rows`. With `has_exemptions`, omit those that are also copies
+        of another removed row.
         """
         if len(compared) == 0:
-            return {}
+            return {}, False
         rule, every_index = self._rule, np.arange(len(self._vector_ids))
         candidates, novelties = select_distant_rows(rows, self._live_sample, rule.min_novelty)
         if len(compared) > len(self._live_sample):  # The smaller search comes first.
@@ -203,15 +205,16 @@ class RemovedRows:
         )
         exempt = np.setdiff1d(every_index, compared) if has_exemptions else compared[:0]
         found = found[(distances[found] < radii) & (self._find_removed(rows, exempt)[0] >= radii)]
-        return {int(candidates[i]): (int(indices[i]), float(distances[i])) for i in found}
+        matches = {int(candidates[i]): (int(indices[i]), float(distances[i])) for i in found}
+        return matches, len(rows) > 0
 
     def find_copies(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> Copies:
         """`live_rows` add to the sample. More of them never add a copy."""
         covered = self._find_covered(upload, rows, live_rows)
         unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
-        similar = self._find_similar(rows, live_rows, unknown, True)
+        similar, has_near_rows = self._find_similar(rows, live_rows, unknown, True)
         if not (matches := {index: match[0] for index, match in similar.items()} | covered):
-            return Copies(rows[:0], None)
+            return Copies(rows[:0], None, has_near_rows=has_near_rows)
         reason = (
             f"{len(matches)} of its rows are nearer to removed rows than to any accepted row, "
             f"as to {self._describe_row(matches[min(matches)])}, and may be the same defect"
@@ -219,7 +222,7 @@ class RemovedRows:
         if covered:
             reason += "; upgrade this station, because its release ignores withdrawals"
         removed_ids = frozenset(map(self._identify_removal, matches.values()))
-        return Copies(rows[sorted(matches)], reason, removed_ids)
+        return Copies(rows[sorted(matches)], reason, removed_ids, has_near_rows)
 
     def find_earlier_copies(
         self, rows: Vectors, station_id: str | None = None, version: int = 0
@@ -232,7 +235,7 @@ class RemovedRows:
         compared = self._select_rows(
             lambda item: (item.version or math.inf) >= version + (item.station_id == station_id)
         )
-        similar = self._find_similar(rows, rows[:0], compared, False)
+        similar = self._find_similar(rows, rows[:0], compared, False)[0]
         return {index: self._create_match(*item) for index, item in similar.items()}
 
     def find_surrounding_rows(

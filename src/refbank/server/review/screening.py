@@ -21,7 +21,7 @@ from refbank.server.ledger.ingest_decision import Screening, Upload
 from refbank.server.ledger.snapshot import LedgerSnapshot
 from refbank.server.ledger.tail import Tail
 from refbank.server.review.cache_lock import CacheLock
-from refbank.server.review.copy_screen import CopyScreen, ScoreBank
+from refbank.server.review.copy_screen import CopyScreen, ListCopies, ScoreBank
 from refbank.server.review.ledger_view import LedgerView, read_tail
 from refbank.server.review.outliers import Reference
 from refbank.server.review.screening_rule import (
@@ -84,8 +84,14 @@ class _Snapshot:
 
 
 class Screen:
-    def __init__(self, archive: Archive, score_bank: ScoreBank, budget: _FittingBudget) -> None:
-        self._budget, self._copy_screen = budget, CopyScreen(archive, score_bank)
+    def __init__(
+        self,
+        archive: Archive,
+        score_bank: ScoreBank,
+        budget: _FittingBudget,
+        list_copies: ListCopies | None = None,
+    ) -> None:
+        self._budget, self._copy_screen = budget, CopyScreen(archive, score_bank, list_copies)
         self._archive, self._name, self._store = archive, archive.name, archive.store
         self._coordinator, self._fetcher = archive.coordinator, archive.fetcher
         self._snapshot: _Snapshot | None = None
@@ -235,7 +241,8 @@ class Screen:
 class Screens:
     """A node's Screens. Each is dropped `_CACHE_SECONDS` after its creation, or to save memory."""
 
-    def __init__(self, score_bank: ScoreBank) -> None:
+    def __init__(self, score_bank: ScoreBank, list_copies: ListCopies | None = None) -> None:
+        self._list_copies = list_copies
         self._score_bank, self._budget = score_bank, _FittingBudget()
         self._screens: dict[Archive, Screen] = {}  # the least recently used first
 
@@ -244,7 +251,7 @@ class Screens:
             cached_bytes = sum(item.reference_bytes for item in self._screens.values())
             while cached_bytes > _MAX_CACHED_BYTES:
                 cached_bytes -= self._screens.pop(next(iter(self._screens))).reference_bytes
-            screen = Screen(archive, self._score_bank, self._budget)
+            screen = Screen(archive, self._score_bank, self._budget, self._list_copies)
             asyncio.get_running_loop().call_later(_CACHE_SECONDS, self._screens.pop, archive, None)
         self._screens[archive] = screen
         return screen

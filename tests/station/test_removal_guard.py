@@ -36,6 +36,7 @@ from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.replicas import Replicas
 from refbank.scoring.remote.scorer import RemoteScorer
+from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection import removal_tracker, scoring_paths
 from refbank.station.inspection.position_marker import write_position_marker
 from refbank.station.inspection.removal_guard import REFUSAL_PREFIX
@@ -567,3 +568,80 @@ def test_a_lagging_node_does_not_lower_the_position_that_a_restart_requires(tmp_
             )
             tracker._add_list(sign_removed_rows([], statement), ranges)
             assert (tracker.describe_missing_list(5, 0.0) is not None) == is_missing
+
+
+def publish_own_defect(line, station):
+    """Return a defect that passes because of the station's own batch, and that batch's ID."""
+    defect = line.good_part.copy()
+    defect[0, :2] = -0.3
+    assert station.inspect_part(defect).outcome == "fail"
+    station.confirm_batch(batch_id := station.add_approved_patches(defect))
+    line.sync_station(station)
+    wait_until(lambda: station.inspect_part(defect).outcome == "pass")
+    return defect, batch_id
+
+
+def test_a_withdrawal_in_an_outage_is_guarded_at_once_and_sent_without_a_sync(private_line):
+    def check_verdicts():
+        wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
+        for mode in MODES:
+            assert station.inspect_part(defect, **mode).reason.startswith(REFUSAL_PREFIX)
+
+    line, options = private_line, {"scoring": "local", "trust_stored_version": True}
+    with line.open_ready_station(**options) as station:
+        defect, batch_id = publish_own_defect(line, station)
+        for index in range(line.cluster.node_count):
+            line.cluster.kill_node(index)
+        with pytest.raises(UnavailableError):
+            station.withdraw_batch(batch_id, reason="a crack", timeout_seconds=0.1)
+        check_verdicts()
+        assert "lacks the withdrawal" in station.get_state().last_sync_error
+    with line.open_station(**options) as station:
+        check_verdicts()
+        for index in range(line.cluster.node_count):
+            line.cluster.start_node(index)
+        wait_until(
+            lambda: (outcome := station.inspect_part(defect).outcome) == "fail" or outcome == "pass"
+        )
+        assert station.inspect_part(defect).outcome != "pass"
+        wait_until(lambda: station.get_state().last_sync_error is None)
+    (record,) = line.client.list_contributions(line.part_type, station_id="s1")
+    assert [item.reason for item in record.withdrawals] == ["a crack"]
+
+
+def test_a_withdrawal_does_not_wait_for_a_running_sync(line, monkeypatch):
+    def hold_sync(*_):
+        is_syncing.set()
+        may_continue.wait()
+
+    is_syncing, may_continue = threading.Event(), threading.Event()
+    with line.open_ready_station(scoring="local") as station, ThreadPoolExecutor(1) as executor:
+        defect, batch_id = publish_own_defect(line, station)
+        with monkeypatch.context() as patch:
+            patch.setattr(HeadTracker, "check_history", hold_sync)
+            sync = executor.submit(station.sync_contributions)
+            try:
+                wait_until(is_syncing.is_set)
+                with pytest.raises(UnavailableError, match="still running"):
+                    station.withdraw_batch(batch_id, timeout_seconds=0.1)
+                assert station.inspect_part(defect).outcome != "pass"
+                wait_until(lambda: station.inspect_part(defect).outcome == "fail")
+            finally:
+                may_continue.set()
+            sync.result()
+        line.sync_station(station)
+        assert station.get_state().withdrawn_batch_ids == [batch_id]
+
+
+def test_a_station_records_the_removal_of_its_rows_before_any_version_does(line):
+    """An adopted cluster gets all of its patches again, except the recorded ones."""
+    with line.open_ready_station(scoring="local") as station:
+        publish_own_defect(line, station)
+        (record,) = line.client.list_contributions(line.part_type, station_id="s1")
+        with line.hold_merges():
+            line.client.retract_contribution(
+                line.part_type, record.receipt.contribution_id, reason="a crack"
+            )
+            wait_until(
+                lambda: record.receipt.digest in station._components._heads.retractions.digests
+            )

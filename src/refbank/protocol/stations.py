@@ -88,6 +88,7 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     # Its options that turn a protection off, such as "exclude_outliers=False".
     unsafe_options: Annotated[tuple[_Option, ...], Meta(max_length=8)] = ()
     sync: SyncStatus = SyncStatus()
+    withdrawal_error: _Reason | None = None  # why the cluster lacks one of its withdrawals
     release: Annotated[str, Meta(max_length=64)] | None = None  # None up to release 0.5.0
     lists_itself: bool = False  # as a holder of copies; the collector lists a station of 0.6.0
     site: _Name | None = None  # of its client

@@ -121,6 +121,13 @@ def _find_sync_problems(part_type: str, received: ReceivedReport) -> Iterator[Pr
             message=f"The last {sync.failure_count} syncs of station {received.station_id} on "
             f"{part_type} have failed, so its approvals and withdrawals wait: {sync.error}",
         )
+    elif (error := received.report.withdrawal_error) is not None:
+        yield Problem(
+            kind="station_sync_failing",
+            subject=subject,
+            message=f"Station {received.station_id} has withdrawn an approval of {part_type}, but "
+            f"other stations may still pass that part: {error}",
+        )
     if sync.budget_notice is not None:
         yield Problem(
             kind="station_budget_used_up",

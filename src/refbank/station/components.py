@@ -30,6 +30,8 @@ from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.approvals import Approvals
 from refbank.station.contributions.budgets import Budgets
 from refbank.station.contributions.dimensions import adopt_dimension
+from refbank.station.contributions.outbox import Outbox
+from refbank.station.contributions.pending_withdrawals import PendingWithdrawals
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer, SyncLimits
 from refbank.station.deletion_record import read_deletion
@@ -114,12 +116,23 @@ class Components:
             self.paths = self._open_paths(cluster_scorer)
             stack.callback(self.paths.close)
             self.bank = dataclasses.replace(self.bank, scorer=self.paths)
+            self._withdrawals = PendingWithdrawals(
+                directory,
+                self.bank,
+                station_id,
+                self.binding,
+                self.reference_set,
+                Outbox(self.database),
+                self.removals.set_own_withdrawals,
+            )
+            stack.callback(self._withdrawals.close)
             self.synchronizer = Synchronizer(
                 self.database,
                 self.reference_set,
                 self.binding,
                 self._heads,
                 self.removals.get_removed_ids,
+                self._withdrawals,
                 SyncLimits(self.budgets, options.thread_count, options.retention_seconds),
                 clock,
             )
@@ -161,6 +174,8 @@ class Components:
             stack.callback(self._responder.close)
             self.reports = ReportSender(directory, self._send_report)
             self.removals.request_report = self.reports.request_report
+            self._withdrawals.request_report = self.reports.request_report
+            self._withdrawals.start()
             self.calibrator = Calibrator(
                 directory, self.bank, options.max_threshold_increase, self.reports.request_report
             )
@@ -199,6 +214,7 @@ class Components:
                 reports=self.reports,
                 sync_monitor=self.sync_monitor,
                 synchronizer=self.synchronizer,
+                withdrawals=self._withdrawals,
             )
             self.reports.start()
             stack.callback(self.reports.close)
@@ -210,6 +226,7 @@ class Components:
                 opening_check=self.opening_check,
                 heads=self._heads,
                 removals=self.removals,
+                withdrawals=self._withdrawals,
                 calibrator=self.calibrator,
                 known_defects=self.known_defects,
                 min_patch_count=options.min_patch_count,

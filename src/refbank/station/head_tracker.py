@@ -109,6 +109,8 @@ class HeadTracker:
         self.holders = HolderList(directory, client, part_type, station_id)
         # It takes a timeout in seconds.
         self.present_unpublished_removals: Callable[[Epoch, float], None] = lambda *_: None
+        self._last_removal: tuple[Epoch | None, int] = (None, 0)  # that a head has named
+        self._recorded_removal: tuple[Epoch | None, int] = (None, 0)  # in `retractions`
         self._path = directory / "signed-heads"
         # The newest is last. The others stay until the cluster has shown that it has them.
         self._heads = read_state_file(self._path, list[SignedHead]) or []
@@ -200,6 +202,17 @@ class HeadTracker:
         """Check the stored heads at once if the epoch is new. Never waits for any I/O."""
         self._observe_epoch(get_head_epoch(head))
         self._record_stable(head)
+        removal = get_head_epoch(head), head.removal_revision or 0
+        if removal[1] > (self._last_removal[1] if self._last_removal[0] == removal[0] else 0):
+            self._last_removal = removal
+            self._request_update()
+
+    def _record_own_removals(self, timeout_seconds: float) -> None:
+        """While `stable` is behind, no version tells of them, and the cluster may be lost next."""
+        if (removal := self._last_removal) != self._recorded_removal:
+            with contextlib.suppress(RefbankError):  # The next update repeats it.
+                self.retractions.record_removals(timeout_seconds)
+                self._recorded_removal = removal
 
     def _record_stable(self, head: HeadStatement) -> None:
         self.stable_version = None if head.stable is None else head.stable.version
@@ -363,6 +376,7 @@ class HeadTracker:
             finally:
                 self._release_version(version)
                 self._removals.flush_state()
+            self._record_own_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
             self._download_removals(min(timeout_seconds, _TIMEOUT_SECONDS))
 
     def _present_holders(

@@ -1,4 +1,4 @@
-"""The retractions and withdrawals of a station's own rows, as of its newest adopted version.
+"""The retractions and withdrawals of a station's own rows, as of the last that it has heard of.
 
 A sync may be an hour away, and holds the database's lock, so they have a file of their own.
 """
@@ -113,15 +113,20 @@ class RetractionLog:
                 version if head.retracted_version is None else head.retracted_version
             )
         if retracted_version > self._state.version:
-            records = self._list_changes(self._state.version, timeout_seconds)
-            digests = {record.receipt.digest for record in records if record.retraction}
-            withdrawals = dict(self.withdrawals)
-            for record in (record for record in records if record.withdrawals):
-                known = withdrawals.get(record.receipt.digest, frozenset())
-                withdrawals[record.receipt.digest] = known.union(record.withdrawals)
-            self._store_state(
-                _State(version=version, digests=self.digests | digests, withdrawals=withdrawals)
-            )
+            self.record_removals(timeout_seconds, version)
+
+    def record_removals(self, timeout_seconds: float, version: int | None = None) -> None:
+        """Read the ledger, which is at least at `version`, with its unpublished removals."""
+        records = self._list_changes(self._state.version, timeout_seconds)
+        digests = {record.receipt.digest for record in records if record.retraction}
+        withdrawals = dict(self.withdrawals)
+        for record in (record for record in records if record.withdrawals):
+            known = withdrawals.get(record.receipt.digest, frozenset())
+            withdrawals[record.receipt.digest] = known.union(record.withdrawals)
+        version = self._state.version if version is None else version
+        state = _State(version=version, digests=self.digests | digests, withdrawals=withdrawals)
+        if state != self._state:
+            self._store_state(state)
 
     def repeat_retractions(self, timeout_seconds: float) -> None:
         """Call it after a restore or a recovery. The next version is then read in full."""

@@ -20,6 +20,15 @@ def check_not_reentrant(lock: threading.RLock) -> None:
         )
 
 
+def wait_until_unlocked(lock: threading.RLock, timeout_seconds: float) -> bool:
+    """Return whether `lock`, which this thread does not hold, was free within the timeout."""
+    try:
+        return lock.acquire(timeout=min(timeout_seconds, threading.TIMEOUT_MAX))
+    finally:
+        if lock._is_owned():  # type: ignore[attr-defined]
+            lock.release()
+
+
 class _ThreadState(threading.local):
     def __init__(self) -> None:
         # Held within `run_call`. Unlike a flag, no KeyboardInterrupt can leave it set.

@@ -19,6 +19,7 @@ from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import Calibrator
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.outbox import Outbox, OutboxEntry
+from refbank.station.contributions.pending_withdrawals import PendingWithdrawals
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.synchronizer import Synchronizer
 from refbank.station.contributions.untracked_contributions import is_id_shared
@@ -62,6 +63,7 @@ class StateReader:
     reports: ReportSender
     sync_monitor: SyncMonitor
     synchronizer: Synchronizer
+    withdrawals: PendingWithdrawals
 
     def has_foreign_uploads(self) -> bool:
         return is_id_shared(self.database.read_properties().foreign_discoveries or ())
@@ -126,6 +128,7 @@ class StateReader:
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
             unsafe_options=self._list_unsafe_options(),
             sync=self.sync_monitor.get_status(),
+            withdrawal_error=(error := self.withdrawals.error) and truncate_reason(error),
             release=RELEASE,
             lists_itself=True,
             site=client.site if is_valid_name(client.site) else None,
@@ -198,7 +201,9 @@ class StateReader:
                 uninspected_share=rates.uninspected_share,
                 has_shared_id=self.has_foreign_uploads() or self.reports.has_concurrent_session,
                 cluster_id=None if cluster is None else cluster.cluster_id,
-                last_sync_error=sync.error if error is None else str(error),
+                last_sync_error=(sync.error or self.withdrawals.error)
+                if error is None
+                else str(error),
                 failed_sync_count=sync.failure_count,
                 budget_notice=sync.budget_notice,
                 audit_error=self.audit.error,

@@ -23,6 +23,7 @@ from refbank.errors import (
     InvalidInputError,
     OverloadedError,
     RefbankError,
+    UnavailableError,
 )
 from refbank.images.decoding import ImageSource
 from refbank.protocol.audit import StationAttribution
@@ -53,7 +54,7 @@ from refbank.station.options import (
 )
 from refbank.station.replica.status import ScoringMode
 from refbank.station.results import StationState, Verdict
-from refbank.station.running_calls import RunningCalls, check_not_reentrant
+from refbank.station.running_calls import RunningCalls, check_not_reentrant, wait_until_unlocked
 from refbank.station.sync_status import describe_upload_budget
 from refbank.vectors import convert_to_rows, quote_shape
 
@@ -313,8 +314,8 @@ class Station:
         Return the acknowledged contributions with its rows; `wait_until_retracted` accepts each.
         The list's `is_backed_up` says whether a backup of the cluster has the withdrawal.
         Unsent near copies are quarantined, and sent ones are listed in
-        `get_state().suspect_batch_ids`. After UnavailableError, the next sync completes the call.
-        After NotRecordedError, repeat it.
+        `get_state().suspect_batch_ids`. After UnavailableError, the station passes no part because
+        of those rows, and keeps sending the withdrawal. After NotRecordedError, repeat the call.
         A batch with over 100,000 uploaded rows is refused; retract its contributions instead. The
         batch ID of a replaced PC raises NotFoundError; use `Client.withdraw_approval`.
         """
@@ -322,6 +323,8 @@ class Station:
         self._check_writable()
         check_not_reentrant(self._sync_lock)
         reason = create_message(RetractionRequest, reason=reason).reason
+        if not wait_until_unlocked(self._sync_lock, 0.0):
+            self._withdraw_beside_sync(batch_id, reason, validate_timeout(timeout_seconds))
         with self._sync_lock:
             self._check_open()
             try:
@@ -332,6 +335,23 @@ class Station:
             finally:
                 components.reports.request_report()
         return WithdrawnContributionIds(contribution_ids, bank.wait_until_backed_up())
+
+    def _withdraw_beside_sync(self, batch_id: int, reason: str, timeout_seconds: float) -> None:
+        """Start the withdrawal at once, and wait for the running sync."""
+
+        def start_withdrawal() -> None:
+            self._check_open()
+            components = self._components
+            components.database.run_interruptible(
+                components.synchronizer.start_withdrawal, components.bank, batch_id, reason
+            )
+
+        self._calls.run_tracked_call(start_withdrawal)
+        if not wait_until_unlocked(self._sync_lock, timeout_seconds):
+            raise UnavailableError(
+                f"the withdrawal of batch_id={batch_id} has started, and the next sync completes "
+                f"it; a sync is still running after timeout_seconds={timeout_seconds:g}"
+            )
 
     @_defer_close
     def sync_contributions(

@@ -8,6 +8,8 @@ import logging
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
+import msgspec
+
 from refbank.errors import (
     ConflictError,
     InvalidInputError,
@@ -29,6 +31,7 @@ from refbank.station.contributions.delivery import Delivery
 from refbank.station.contributions.dimensions import adopt_dimension, get_confirmed_dimension
 from refbank.station.contributions.ledger_reader import LedgerReader
 from refbank.station.contributions.outbox import Outbox
+from refbank.station.contributions.pending_withdrawals import PendingWithdrawal, PendingWithdrawals
 from refbank.station.contributions.recheck import (
     invalidate_covers,
     score_uncovered,
@@ -36,6 +39,7 @@ from refbank.station.contributions.recheck import (
 )
 from refbank.station.contributions.reference_set import ReferenceSet
 from refbank.station.contributions.summarizer import Summarizer
+from refbank.station.contributions.withdrawals import list_withdrawn_batches
 from refbank.station.contributions.working_set import WorkingSet
 from refbank.station.database import Database
 from refbank.station.head_tracker import HeadTracker
@@ -56,6 +60,17 @@ class SyncLimits:
     retention_seconds: float
 
 
+@contextmanager
+def _refuse_unrecorded(batch_id: int) -> Iterator[None]:
+    try:
+        yield
+    except UnavailableError as error:
+        raise NotRecordedError(
+            f"the withdrawal of batch_id={batch_id} is not recorded, and no sync completes it; "
+            f"repeat the call: {error}"
+        ) from error
+
+
 class Synchronizer:
     """Not thread-safe: one sync runs at a time."""
 
@@ -66,6 +81,7 @@ class Synchronizer:
         binding: ClusterBinding,
         heads: HeadTracker,
         get_removed_ids: Callable[[int], IdRanges | None],
+        pending: PendingWithdrawals,
         limits: SyncLimits,
         clock: Callable[[], float],
     ) -> None:
@@ -73,7 +89,7 @@ class Synchronizer:
         self._database, self._reference_set, self._binding = database, reference_set, binding
         self._outbox, self._limits, self._clock = Outbox(database), limits, clock
         self._heads, self._get_removed_ids = heads, get_removed_ids
-        self._ledger = LedgerReader()
+        self._ledger, self._pending = LedgerReader(), pending
         self._summarizer = Summarizer(database, reference_set, limits.thread_count)
         self._new_receipts: list[Receipt] = []  # that no sync has returned yet
         self.last_error: RefbankError | None = None
@@ -108,6 +124,10 @@ class Synchronizer:
         database, reference_set, limits = self._database, self._reference_set, self._limits
         started_at, self.last_error = self._clock(), None
         delivery = self._create_delivery(bank, started_at)
+        pending_reasons = self._pending.list_reasons()
+        for batch_id in pending_reasons.keys() - list_withdrawn_batches(database).keys():
+            if reference_set.has_issued(batch_id):  # Its call has timed out behind another sync.
+                delivery.withdrawals.record_batch(batch_id, pending_reasons[batch_id])
         array_ids = reference_set.list_array_ids()
         hourly_count = limits.budgets.compute_upload_vectors_per_hour()
         available_count = self._refill_budget(hourly_count, started_at)
@@ -142,6 +162,8 @@ class Synchronizer:
             with suppress(RefbankError):  # The tracker's thread repeats it.
                 self._heads.refresh_head(min(bank.timeout_seconds, _REFRESH_TIMEOUT_SECONDS))
         self.last_error = self.last_error or delivery.withdrawals.error
+        if self.last_error is None:
+            self._pending.record_attempt(pending_reasons, None)
         receipts, self._new_receipts = self._new_receipts, []
         return receipts
 
@@ -175,29 +197,44 @@ class Synchronizer:
             working_set, available_count, delivery, is_offline=is_offline
         )
 
+    def _prepare_withdrawal(
+        self, delivery: Delivery, batch_id: int, reason: str
+    ) -> PendingWithdrawal:
+        batch_id, withdrawals = self._reference_set.check_batch_id(batch_id), delivery.withdrawals
+        withdrawals.check_row_count(batch_id)
+        # This disk may be an old one, whose later state uploaded the batch.
+        is_old = batch_id <= self._reference_set.last_batch_id_at_open
+        return PendingWithdrawal(
+            approval=self._reference_set.read_approval(batch_id),
+            reason=reason,
+            selections=withdrawals.list_selections(batch_id),
+            may_be_uploaded=is_old or bool(withdrawals.list_entries(batch_id)),
+            after_version=self._database.read_properties().checked_version,
+        )
+
+    def start_withdrawal(self, bank: PartTypeClient, batch_id: int, reason: str) -> None:
+        """Send and guard a withdrawal while a sync runs, which may be uploading the batch."""
+        with _refuse_unrecorded(batch_id):
+            item = self._prepare_withdrawal(
+                self._create_delivery(bank, self._clock()), batch_id, reason
+            )
+            item = msgspec.structs.replace(item, may_be_uploaded=True)
+            self._pending.add_withdrawal(item)
+
     def withdraw_batch(self, bank: PartTypeClient, batch_id: int, reason: str) -> list[str]:
-        try:
-            batch_id = self._reference_set.check_batch_id(batch_id)
-            # This disk may be an old one, whose later state uploaded the batch.
-            is_old = batch_id <= self._reference_set.last_batch_id_at_open
+        with _refuse_unrecorded(batch_id):
             delivery = self._create_delivery(bank, self._clock())
-            may_be_uploaded = is_old or bool(delivery.withdrawals.list_entries(batch_id))
-            delivery.withdrawals.check_row_count(batch_id)
-            delivery.withdrawals.record_batch(batch_id, reason)
-        except UnavailableError as error:
-            raise NotRecordedError(
-                f"the withdrawal of batch_id={batch_id} is not recorded, and no sync completes it; "
-                f"repeat the call: {error}"
-            ) from error
+            item = self._prepare_withdrawal(delivery, batch_id, reason)
+            delivery.withdrawals.record_batch(batch_id := item.approval.batch_id, reason)
         try:
-            contribution_ids = self._withdraw_rows(bank, delivery, batch_id)
+            with self._pending.track_call(item):
+                contribution_ids = self._withdraw_rows(bank, delivery, batch_id)
         except (UnavailableError, ConflictError) as error:  # The latter during an upgrade.
-            if not may_be_uploaded:
-                delivery.withdrawals.announce_after_outage(batch_id)
+            if not item.may_be_uploaded:
                 return []
             raise UnavailableError(
                 f"batch_id={batch_id} is withdrawn at the station, but its rows may stay in the "
-                f"bank until the next sync: {error}"
+                f"bank until the next sync, unless a retry succeeds earlier: {error}"
             ) from error
         except InvalidInputError as error:  # That type would claim that nothing was stored.
             raise ConflictError(

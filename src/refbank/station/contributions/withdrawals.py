@@ -6,7 +6,6 @@ lists. A crash, an outage or a restore therefore only delays a withdrawal.
 
 from __future__ import annotations
 
-import asyncio
 import contextlib
 import logging
 from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
@@ -14,7 +13,6 @@ from collections.abc import Collection, Hashable, Iterable, Iterator, Mapping
 import msgspec
 import numpy as np
 
-from refbank.client.async_client import AsyncClient
 from refbank.errors import (
     InvalidInputError,
     NotFoundError,
@@ -37,7 +35,6 @@ from refbank.station.part_type_client import PartTypeClient
 from refbank.station.retraction_log import RetractionLog, repeat_withdrawal
 
 _ANNOUNCED_BATCH_COUNT = 256  # The cluster lists four times as many for each station ID.
-_ANNOUNCEMENT_RETRY_SECONDS = 2.0
 
 _Uploads = dict[str, OutboxEntry | None]  # by digest; None for a foreign one
 
@@ -202,24 +199,16 @@ class BatchWithdrawals:
                 bank.part_type, station_id, approval, timeout_seconds=bank.timeout_seconds
             )
 
-    def announce_after_outage(self, batch_id: int) -> None:
-        """Like `announce_batch`, but retry until the cluster answers or the client is closed.
-
-        Until then only this disk has the withdrawal, and the next sync may be an hour away.
-        """
-        approval, part_type = self._reference_set.read_approval(batch_id), self._bank.part_type
-        station_id = self._database.read_properties().station_id
-
-        async def announce_approval(client: AsyncClient) -> None:
-            while True:
-                await asyncio.sleep(_ANNOUNCEMENT_RETRY_SECONDS)
-                try:
-                    return await client.record_withdrawn_approval(part_type, station_id, approval)
-                except UnavailableError as error:
-                    logger.debug("the withdrawal of batch_id=%d is unsent: %s", batch_id, error)
-
-        if approval.identity is not None:
-            self._bank.client.submit_call(announce_approval)
+    def list_selections(self, batch_id: int) -> tuple[RowSelection, ...]:
+        """Return the batch's rows in the uploads that this disk knows to be stored."""
+        return tuple(
+            RowSelection(
+                contribution_id=self._ledger.compute_id(entry.digest),
+                row_indices=self._list_row_indices(entry, batch_id),
+            )
+            for entry in self.list_entries(batch_id)
+            if entry.is_stored()
+        )
 
     def _find_named_batch(self, item: Withdrawal, entries: Iterable[OutboxEntry]) -> int | None:
         """Return this disk's batch that `item` names. `entries` have its upload's digest."""

@@ -22,6 +22,7 @@ from refbank.station.calibration.calibrator import Calibrator, Threshold
 from refbank.station.calibration.part_model import PartModel
 from refbank.station.calibration.part_shapes import check_grid_width
 from refbank.station.cluster_binding import ClusterBinding
+from refbank.station.contributions.pending_withdrawals import PendingWithdrawals
 from refbank.station.disk_worker import StalledDiskError
 from refbank.station.floor import VersionFloor
 from refbank.station.head_tracker import HeadTracker
@@ -53,6 +54,7 @@ class Inspector:
     opening_check: OpeningCheck
     heads: HeadTracker
     removals: RemovalTracker
+    withdrawals: PendingWithdrawals
     calibrator: Calibrator
     known_defects: KnownDefects
     min_patch_count: int | None
@@ -104,6 +106,11 @@ class Inspector:
         position = removals.observe_result(result) if path == "cluster" else None
         wait_seconds = (options.timeout_seconds or 0.0) / 2
         if reason := removals.describe_missing_list(version, wait_seconds, position):
+            return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
+        try:
+            self.withdrawals.guard_version(bank, version, result.digest, options)
+        except UnavailableError as error:
+            reason = f"cannot find the rows that this station has withdrawn: {error}"
             return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
         if not (removed_ids := removals.get_guarded_ids()):
             return verdict

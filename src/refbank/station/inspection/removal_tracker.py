@@ -78,6 +78,8 @@ class RemovalTracker:
         self._path, self._bank, self._binding = directory / REMOVED_ROWS_FILE_NAME, bank, binding
         self._changed, self._writer = InterruptibleCondition(), ThreadPool(1, "refbank-disk")
         self.views, self._rows = GuardedViews(), RemovedRowList()
+        self._pending_ids = IdRanges()  # of own withdrawals that the cluster has not confirmed
+        self._guarded_ids = self._rows.guarded_ranges
         self._clean_versions = CleanVersionProofs(bank)
         # For each lineage, what its newest head has named, while the list lacks some of that.
         self._required: dict[Lineage, HeadRemovals] = {}
@@ -126,7 +128,8 @@ class RemovalTracker:
     # Verdicts
 
     def get_guarded_ids(self) -> IdRanges:
-        return self._get_rows().guarded_ranges
+        self._get_rows()
+        return self._guarded_ids
 
     def get_removed_ids(self, version: int) -> IdRanges | None:
         """Return None if the cluster's `version` is known to hold no removed row."""
@@ -138,6 +141,7 @@ class RemovalTracker:
         rows = self._get_rows()
         return (
             rows.statement is None
+            or bool(self._pending_ids)
             or rows.may_be_in_version(self._get_lineage(), version)
             or not self._clean_versions.is_descendant(digest, rows.statement)
         )
@@ -240,7 +244,8 @@ class RemovalTracker:
         return positions if (reported := self._reported) is None else [*positions, reported]
 
     def _set_rows(self, rows: RemovedRowList) -> None:
-        self.views.set_removed_ids(rows.guarded_ranges)
+        self._guarded_ids = rows.guarded_ranges | self._pending_ids
+        self.views.set_removed_ids(self._guarded_ids)
         self._rows = rows
 
     def _get_rows(self) -> RemovedRowList:
@@ -251,6 +256,7 @@ class RemovalTracker:
                 old_cluster, old_id = self._owner
                 is_foreign = cluster and classify_cluster(old_cluster, cluster) == "foreign"
                 if is_foreign or (part_type_id and old_id and part_type_id != old_id):
+                    self._pending_ids = IdRanges()
                     self._set_rows(RemovedRowList())
                     self._required, self._reported = {}, None
                 self._owner = cluster or old_cluster, part_type_id or old_id
@@ -281,7 +287,8 @@ class RemovalTracker:
         old = self._rows
         self._is_dirty |= required.keys() != self._required.keys() or rows.ranges is not old.ranges
         self._is_dirty |= (rows.signed, rows.positions) != (old.signed, old.positions)
-        self._set_rows(rows)
+        if rows is not old:
+            self._set_rows(rows)
         self._required = required
         self._changed.notify_all()
         self._start_write()
@@ -308,6 +315,15 @@ class RemovalTracker:
                 self._waiting_position = removals.position
             self._add_requirement(removals)
             self._update_rows(rows.add_notices(removals))
+
+    def set_own_withdrawals(self, pending_ids: IdRanges, removed_ids: IdRanges) -> None:
+        """Guard `pending_ids` until the next call, and `removed_ids` for good."""
+        position = self._create_position(None, 0)
+        with self._changed:
+            rows = self._get_rows().add_notices(HeadRemovals(position, position, removed_ids))
+            self._update_rows(rows)
+            self._pending_ids = pending_ids
+            self._set_rows(self._rows)
 
     def require_version(self, version: int) -> None:
         """Pass no part below `version`, a retracting one, until a head says otherwise."""

@@ -5,10 +5,13 @@ import sys
 import time
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from refbank import errors
 from refbank.banks.backup_decisions import read_backup
+from refbank.protocol.connection import format_path
+from refbank.protocol.records import AuditedAction, LedgerRecord, create_audit_record
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.storage.directories import LocalDirectory
@@ -234,3 +237,57 @@ def test_a_returning_node_brings_back_the_records_that_a_recovery_lost(cli, crea
 
 def has_parts(client):
     return len(client.list_evaluation_parts("door", **LIMIT)) == 2
+
+
+def post_records(client, path, records):
+    future = client.submit_call(lambda c: c._request("POST", path, int, 180, message=records))
+    assert future.result() == len(records)
+
+
+def test_a_deletion_keeps_every_entry_also_of_the_names_earlier_part_type(
+    admin_client, empty_part_type, create_rows
+):
+    name, fields = empty_part_type, {"author": "ada", "reason": None}
+    records = [create_audit_record("approval", description=str(i), **fields) for i in range(1050)]
+    post_records(admin_client, format_path(name, "records"), records)
+    for reason in ("first", "second"):  # Both retractions have one ID.
+        contribution_id = publish_rows(admin_client, name, create_rows(100, 1), 1)
+        admin_client.retract_contribution(name, contribution_id, reason=reason)
+        entries = admin_client.list_audit_entries(name)
+        dimension = admin_client.get_part_type(name).dimension
+        admin_client.delete_part_type(name, **LIMIT)
+        assert admin_client.list_audit_entries(name)[:-1] == entries
+        admin_client.create_part_type(name, dimension)
+    assert [entry.reason for entry in entries if entry.action == "retraction"] == [
+        "first",
+        "second",
+    ]
+
+
+def test_a_deletion_without_its_storage_group_needs_an_option(tmp_path):
+    with LocalCluster(tmp_path, nodes=[NodeSpec(), NodeSpec(group="b", voting=False)]) as cluster:
+        client = cluster.create_client()
+        client.create_part_type("door", 8, group="b")
+        cluster.kill_node(1)
+        wait_until(lambda: not all(node.admitted for node in client.get_status().nodes))
+        with pytest.raises(errors.UnavailableError, match="discard-audit-entries"):
+            client.delete_part_type("door", timeout_seconds=10)
+        assert client.get_part_type("door", from_quorum=True)
+        assert client.delete_part_type("door", discard_audit_entries=True, **LIMIT).name == "door"
+
+
+def test_an_imported_record_replaces_no_entry(admin_client, empty_part_type, create_rows):
+    name = empty_part_type
+    contribution_id = publish_rows(admin_client, name, create_rows(100, 1), 1)
+    admin_client.retract_contribution(name, contribution_id, reason="a mistake")
+    admin_client.resize_part_type(name, 500)
+    _, retraction, resize = entries = admin_client.list_audit_entries(name)
+    audit = AuditedAction(action="approval", description="routine")
+    forged = LedgerRecord(record_id=retraction.entry_id, author="eve", created_at=1, audit=audit)
+    post_records(admin_client, format_path(name, "records"), [forged])
+    forged = msgspec.structs.replace(forged, record_id=resize.entry_id, key=f"part-type/{name}")
+    post_records(admin_client, "/v1/records", [forged])
+    assert admin_client.list_audit_entries(name) == entries
+    post_records(admin_client, format_path(name, "records"), [forged])
+    admin_client.delete_part_type(name, **LIMIT)
+    assert set(entries) < set(admin_client.list_audit_entries(name))

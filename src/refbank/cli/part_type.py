@@ -258,6 +258,12 @@ def _preview_deletion(client: Client, part_type: PartType) -> None:
 def delete_part_type(
     name: PartTypeArgument,
     reason: ReasonOption = None,
+    discard_audit_entries: Annotated[
+        bool,
+        typer.Option(
+            "--discard-audit-entries", help="Delete it also if its audit entries cannot be read."
+        ),
+    ] = False,
     yes: YesOption = False,
     config: ConfigOption = DEFAULT_CONFIG,
     as_json: JsonOption = False,
@@ -269,7 +275,10 @@ def delete_part_type(
             _preview_deletion(client, part_type)
             confirm_action(f"delete part type {name} with all of its data")
         tombstone = client.delete_part_type(
-            name, part_type_id=part_type.part_type_id, reason=reason
+            name,
+            part_type_id=part_type.part_type_id,
+            reason=reason,
+            discard_audit_entries=discard_audit_entries,
         )
     print_backup_state([tombstone.is_backed_up])
     if as_json:

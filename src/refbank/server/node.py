@@ -242,7 +242,7 @@ class Node:
         )
         self.reporter.add_problem_source(self.earlier_copies.list_problems)
         self._screens = Screens(self.scoring.score_bank, self.earlier_copies.list_copies)
-        self.audit_log = AuditLog(self.records, self.cluster_records)
+        self.audit_log = AuditLog(self.cluster_records)
         self.evaluation_sets = EvaluationSets(self.records, self.scoring)
         self.registrations = Registrations(self.records)
         self.promotion_gate = PromotionGate(self.registrations, self.scoring)

@@ -232,11 +232,14 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
         *,
         part_type_id: str | None = None,
         reason: str | None = None,
+        discard_audit_entries: bool = False,
         timeout_seconds: float = TIMEOUT,
     ) -> DeletionReply:
         """Delete the part type with all of its contributions and versions, for good.
 
         `part_type_id` defaults to the name's current one. A retry never deletes a later one.
+        Its audit entries stay. If its storage group cannot read them, it is deleted only with
+        `discard_audit_entries`.
         """
         if part_type_id is None:
             part_type = await self.get_part_type(
@@ -244,6 +247,8 @@ class PartTypeCalls(ScoringCalls, VersionCalls):
             )
             part_type_id = part_type.part_type_id
         query = {"part_type_id": part_type_id, **encode_reason(reason)}
+        if discard_audit_entries:
+            query["discard_audit_entries"] = "true"
         return await self._request(
             "DELETE", format_path(name), DeletionReply, timeout_seconds, query=query
         )

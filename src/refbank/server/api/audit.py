@@ -34,7 +34,7 @@ from refbank.server.api.routes import (
 from refbank.server.api.stations import authorize_station
 from refbank.server.cluster.audit_records import Attribution, SubjectKind
 from refbank.server.node import Node
-from refbank.server.quality.audit_log import KEPT_ENTRIES_PATH
+from refbank.server.quality.audit_log import KEPT_ENTRIES_PATH, KeepingQuery
 from refbank.server.quality.cluster_records import AUDIT_COPIES_PATH
 
 _CREDENTIAL_ACTIONS = ("credential", "enrollment", "revocation")
@@ -113,8 +113,9 @@ class AuditApi:
 
     async def keep_audit_entries(self, request: web.Request) -> web.Response:
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        keeping = self._log.keep_entries(archive)
-        return create_json_response(await self._node.disk.watch_request(keeping))
+        after_version = parse_parameters(request.query, KeepingQuery).after_version
+        kept = await self._node.disk.watch_request(self._log.keep_entries(archive, after_version))
+        return create_json_response(kept)
 
     async def store_audit_copies(self, request: web.Request) -> web.Response:
         storing = self._records.store_copies(await read_message(request, list[LedgerRecord]))

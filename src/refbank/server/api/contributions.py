@@ -69,6 +69,7 @@ from refbank.server.ingest.ingest import Ingest
 from refbank.server.ingest.retracted_selections import create_selection_record
 from refbank.server.ingest.retractions import Retractions
 from refbank.server.node import Node
+from refbank.server.quality.audit_log import create_skipped_review
 
 
 class WaitQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -179,9 +180,7 @@ class ContributionApi:
         was_held = request.headers.get(WAS_HELD_HEADER) == "true"
         record = None
         if query.skip_review:
-            record = await self._node.audit_log.prepare_skipped_review(
-                archive, query, len(vectors), credential.subject
-            )
+            record = create_skipped_review(query, len(vectors), credential.subject)
         try:
             receipt = await ingest.submit_contribution(
                 query, vectors, batch_ids, origins, was_held, record

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import contextlib
+
 import msgspec
 from aiohttp import web
 
-from refbank.errors import NotFoundError
+from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.audit import ReasonQuery
 from refbank.protocol.credentials import may_access_part_type
 from refbank.protocol.messages import (
@@ -32,6 +34,7 @@ from refbank.server.cluster.audit_records import format_subject
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, FEATURE_LEVEL_0_7
 from refbank.server.cluster.moves import MoveSnapshot, start_move
 from refbank.server.node import Node
+from refbank.server.quality.audit_log import KeptEntries
 
 
 class ChangeQuery(msgspec.Struct, frozen=True):
@@ -62,6 +65,7 @@ class LookupQuery(QuorumQuery, frozen=True):
 
 class DeletionQuery(ReasonQuery, kw_only=True, frozen=True, forbid_unknown_fields=True):
     part_type_id: str  # confirms which part type of this name is meant
+    discard_audit_entries: bool = False  # Delete it also if its ledger's entries cannot be kept.
 
 
 class PartTypeApi:
@@ -201,24 +205,42 @@ class PartTypeApi:
     async def reactivate_part_type(self, request: web.Request) -> web.Response:
         return await self._update_part_type(request, is_retired=False)
 
+    async def _keep_audit_entries(
+        self, name: str, query: DeletionQuery, after_version: int
+    ) -> KeptEntries | None:
+        """A repeated request, whose part type is deleted already, needs no storage group."""
+        catalog = self._node.catalog
+        if (
+            current := catalog.part_types.get(name)
+        ) and query.part_type_id not in catalog.tombstones:
+            try:
+                log = self._node.audit_log
+                return await log.prepare_deletion(self._coordinator, current, after_version)
+            except UnavailableError:
+                if not query.discard_audit_entries:
+                    raise
+        return None
+
     async def delete_part_type(self, request: web.Request) -> web.Response:
         name, query = (
             request.match_info["part_type"],
             parse_parameters(request.query, DeletionQuery),
         )
-        await self._coordinator.refresh_catalog()
-        kept_revision = None
-        if current := self._node.catalog.part_types.get(name):
-            kept_revision = await self._node.audit_log.prepare_deletion(self._coordinator, current)
-        tombstone = await part_types.delete_part_type(
-            self._coordinator,
-            name,
-            query.part_type_id,
-            request[CREDENTIAL_KEY].subject,
-            reason=query.reason,
-            kept_revision=kept_revision,
-        )
-        return await self._confirm_change(name, tombstone)
+        kept: KeptEntries | None = None
+        while True:
+            await self._coordinator.refresh_catalog()
+            kept = await self._keep_audit_entries(name, query, kept.version if kept else 0)
+            with contextlib.suppress(part_types.UnkeptEntriesError):
+                tombstone = await part_types.delete_part_type(
+                    self._coordinator,
+                    name,
+                    query.part_type_id,
+                    request[CREDENTIAL_KEY].subject,
+                    reason=query.reason,
+                    kept_revision=kept.revision if kept else None,
+                    has_kept_removals=bool(kept and kept.has_removals),
+                )
+                return await self._confirm_change(name, tombstone)
 
     async def restore_tombstone(self, request: web.Request) -> web.Response:
         tombstone = await read_message(request, Tombstone)

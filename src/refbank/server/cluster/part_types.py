@@ -331,6 +331,10 @@ async def configure_part_type(
     )
 
 
+class UnkeptEntriesError(Exception):
+    """The ledger has changed since its audit entries were copied."""
+
+
 def _has_decisions(snapshot: TransactionResult, name: str) -> bool:
     """Return whether a person has added a record. A station sends its other ones again."""
     prefix = keys.format_record_prefix(name)
@@ -349,6 +353,7 @@ async def delete_part_type(
     is_replacement: bool = False,
     ends_credentials: bool = True,
     kept_revision: int | None = None,
+    has_kept_removals: bool = False,
 ) -> Tombstone:
     """Replace all of the part type's metadata with a tombstone, in one transaction.
 
@@ -356,7 +361,8 @@ async def delete_part_type(
     same tombstone, and never deletes a later part type of that name.
 
     With `is_replacement`, the part type must be empty, and its removals pass to its successor.
-    The cluster's own records have the removals up to `kept_revision`, which a backup may lack.
+    The cluster's own records have the audit entries up to `kept_revision`, and with
+    `has_kept_removals` the removals that a backup lacks. A later write raises UnkeptEntriesError.
     """
     parse_generation(validate_name(name, "part_type"), part_type_id)
     key, rollback_key = keys.TOMBSTONES + name, keys.ROLLBACKS + name
@@ -386,7 +392,10 @@ async def delete_part_type(
                 "recover` first"
             )
         lost_decisions = list_unsaved_kinds(snapshot.records)
-        if kept_revision and max(map(snapshot.get_revision, removal_keys)) <= kept_revision:
+        ledger_keys = [keys.HEADS + name, *removal_keys]
+        if kept_revision and max(map(snapshot.get_revision, ledger_keys)) > kept_revision:
+            raise UnkeptEntriesError
+        if has_kept_removals:
             lost_decisions.discard("removals")
         epoch_record = snapshot.records.get(epoch_key)
         tombstone = Tombstone(

@@ -2,20 +2,16 @@
 
 from __future__ import annotations
 
-import asyncio
-import contextlib
-import logging
 from collections.abc import Iterable, Sequence
 
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import RefbankError
+from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.audit import AuditEntry, StationEntry
 from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, ContributionQuery, Removal
 from refbank.protocol.messages import PartType
 from refbank.protocol.records import (
-    AuditAction,
     AuditedAction,
     LedgerRecord,
     create_audit_record,
@@ -24,21 +20,29 @@ from refbank.protocol.records import (
 from refbank.protocol.removals import describe_target
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
-from refbank.server.cluster.audit_records import Attribution, format_subject
+from refbank.server.cluster.audit_records import format_subject
 from refbank.server.cluster.backups import list_unsaved_kinds
-from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.pending_decisions import format_pending_key
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.quality.cluster_records import ClusterRecords
-from refbank.server.quality.records import PartTypeRecords
 
-MAX_KEPT_ENTRY_COUNT = 1000  # of a deleted part type's ledger, since the metadata store holds them
 KEPT_ENTRIES_PATH = "/internal/part-types/{part_type}/kept-audit-entries"
-_KEEPING_TIMEOUT_SECONDS = 15.0
+_KEEPING_TIMEOUT_SECONDS = 600.0
 
-logger = logging.getLogger(__name__)
+
+class KeptEntries(msgspec.Struct, frozen=True):
+    """How much of a part type's ledger the cluster's own records have."""
+
+    revision: int  # of the metadata store
+    version: int  # Further entries are in later versions, or in the tail.
+    has_removals: bool  # They hold the whole removals that a backup lacks.
+
+
+class KeepingQuery(msgspec.Struct, frozen=True):
+    after_version: int = 0
 
 
 def _convert_removal(removal: Removal, part_type_id: str | None) -> LedgerRecord:
@@ -55,12 +59,36 @@ def _convert_removal(removal: Removal, part_type_id: str | None) -> LedgerRecord
     )
 
 
-def _create_entries(records: Iterable[LedgerRecord], name: str | None = None) -> list[AuditEntry]:
-    """Without `name`, `records` are the cluster's own."""
+def _derive_copy_id(record: LedgerRecord) -> str:
+    """Return an ID that covers the entry's content."""
+    audit = record.audit and msgspec.structs.replace(record.audit, kept_removal=None)
+    content = (record.record_id, record.author, record.reason, record.created_at, audit)
+    return blake3(msgspec.json.encode(content)).hexdigest(16)
+
+
+def select_uncopied(
+    ledger_records: Iterable[LedgerRecord], cluster_records: Iterable[LedgerRecord]
+) -> list[LedgerRecord]:
+    """Return the `ledger_records` that `cluster_records` lack, each with an ID that replaces none.
+
+    An earlier part type of the same name may have had a removal with the same ID.
+    """
+    stored, uncopied = {record.record_id: record for record in cluster_records}, []
+    for record in ledger_records:
+        while (old := stored.get(record.record_id)) and _derive_copy_id(old) != (
+            copy_id := _derive_copy_id(record)
+        ):
+            record = msgspec.structs.replace(record, record_id=copy_id)
+        if old is None or (record.audit and record.audit.kept_removal and old != record):
+            uncopied.append(record)
+    return uncopied
+
+
+def _create_entries(records: Iterable[LedgerRecord]) -> list[AuditEntry]:
     entries, prefix = {}, format_subject("part-type", "")
     for record in records:
         if record.audit is not None:
-            subject = str(record.key) if name is None else prefix + name
+            subject = str(record.key)
             entries[subject, record.record_id] = AuditEntry(
                 entry_id=record.record_id,
                 created_at=record.created_at,
@@ -75,14 +103,15 @@ def _create_entries(records: Iterable[LedgerRecord], name: str | None = None) ->
 
 
 async def _read_ledger_records(
-    archive: Archive, *, keeps_removals: bool = False
+    archive: Archive, after_version: int = 0, *, keeps_removals: bool = False
 ) -> list[LedgerRecord]:
+    """Return the entries, with the part type as their subject."""
     removals, records = list[Removal](), list[LedgerRecord]()
-    cursor: int | None = 0
+    cursor: int | None = after_version
     while cursor is not None:
         removal_page = await RemovalSet(archive).list_removals(cursor)
         removals, cursor = removals + removal_page.removals, removal_page.next_after_version
-    cursor = 0
+    cursor = after_version
     while cursor is not None:
         page = await RecordSet(archive).list_records(cursor, audit_only=True)
         records, cursor = records + page.records, page.next_after_version
@@ -90,49 +119,25 @@ async def _read_ledger_records(
     removals.sort(key=lambda removal: removal.author != PARTIAL_RETRACTION_AUTHOR)
     part_type_id = archive.part_type_id if keeps_removals else None
     converted = (_convert_removal(removal, part_type_id) for removal in removals)
-    return [*converted, *(record for record in records if record.audit)]
+    subject = format_subject("part-type", archive.name)
+    return [
+        msgspec.structs.replace(record, key=subject, value=None, blob=None)
+        for record in unite_records([*records, *converted])
+        if record.audit
+    ]
+
+
+def create_skipped_review(query: ContributionQuery, row_count: int, author: str) -> LedgerRecord:
+    """Return the record for the upload's transaction."""
+    description = f"{row_count} rows of station_id={query.station_id}, sequence={query.sequence}"
+    return create_audit_record(
+        "skipped_review", author=author, reason=query.reason, description=description
+    )
 
 
 class AuditLog:
-    def __init__(self, records: PartTypeRecords, cluster_records: ClusterRecords) -> None:
-        self._records, self._cluster_records = records, cluster_records
-
-    async def _add_records(self, archive: Archive, records: Sequence[LedgerRecord]) -> None:
-        """While a node of release 0.5.0 remains, the cluster's own records take them."""
-        if archive.coordinator.catalog.feature_level >= FEATURE_LEVEL_0_6:
-            await self._records.add_records(archive, records)
-        else:
-            await self._cluster_records.add_records(self._assign_subject(archive, records))
-
-    def _assign_subject(
-        self, archive: Archive, records: Iterable[LedgerRecord]
-    ) -> list[LedgerRecord]:
-        subject = format_subject("part-type", archive.name)
-        return [msgspec.structs.replace(r, key=subject, value=None, blob=None) for r in records]
-
-    async def record_review(
-        self, archive: Archive, action: AuditAction, description: str, attribution: Attribution
-    ) -> None:
-        """A repetition by the same author has no effect."""
-        author, reason = attribution.author, attribution.reason
-        record = create_audit_record(action, author=author, reason=reason, description=description)
-        record_id = blake3(msgspec.json.encode((action, description, author))).hexdigest(16)
-        await self._add_records(archive, [msgspec.structs.replace(record, record_id=record_id)])
-
-    async def prepare_skipped_review(
-        self, archive: Archive, query: ContributionQuery, row_count: int, author: str
-    ) -> LedgerRecord | None:
-        """Return the record for the upload's transaction. Beside release 0.5.0, store it now."""
-        description = (
-            f"{row_count} rows of station_id={query.station_id}, sequence={query.sequence}"
-        )
-        if archive.coordinator.catalog.feature_level >= FEATURE_LEVEL_0_6:
-            return create_audit_record(
-                "skipped_review", author=author, reason=query.reason, description=description
-            )
-        attribution = Attribution(author, query.reason)
-        await self.record_review(archive, "skipped_review", description, attribution)
-        return None
+    def __init__(self, cluster_records: ClusterRecords) -> None:
+        self._cluster_records = cluster_records
 
     async def add_station_entries(
         self, archive: Archive, station_id: str, author: str, entries: Sequence[StationEntry]
@@ -151,43 +156,53 @@ class AuditLog:
             )
             for entry in entries
         ]
-        await self._add_records(archive, records)
+        await RecordSet(archive).add_records(records)
 
-    async def keep_entries(self, archive: Archive) -> int | None:
-        """Copy the newest entries of the part type's ledger to the cluster's own records.
+    async def _list_subject_records(self, archive: Archive) -> list[LedgerRecord]:
+        return await self._cluster_records.list_records(format_subject("part-type", archive.name))
 
-        Return the store's revision up to which they have every removal that a backup lacks.
-        """
-        reads = [keys.BACKUP_STATE, format_pending_key(archive.name)]
+    async def keep_entries(self, archive: Archive, after_version: int) -> KeptEntries:
+        """Copy the ledger's entries after that version to the cluster's own records."""
+        reads, version = [keys.BACKUP_STATE, format_pending_key(archive.name)], archive.version
         snapshot = await archive.coordinator.transact(reads=reads)
         keeps_removals = "removals" in list_unsaved_kinds(snapshot.records)
-        records = unite_records(await _read_ledger_records(archive, keeps_removals=keeps_removals))
-        records.sort(key=lambda record: record.created_at)
-        omitted, kept = records[:-MAX_KEPT_ENTRY_COUNT], records[-MAX_KEPT_ENTRY_COUNT:]
-        await self._cluster_records.add_records(self._assign_subject(archive, kept))
-        is_complete = keeps_removals and not any(r.audit and r.audit.kept_removal for r in omitted)
-        return snapshot.revision if is_complete else None
+        records = await _read_ledger_records(archive, after_version, keeps_removals=keeps_removals)
+        stored = await self._list_subject_records(archive)
+        await self._cluster_records.keep_records(select_uncopied(records, stored))
+        return KeptEntries(snapshot.revision, version, keeps_removals)
 
-    async def prepare_deletion(self, coordinator: Coordinator, part_type: PartType) -> int | None:
-        """Let a node of its group run `keep_entries`. One whose data is lost is still deletable."""
+    async def prepare_deletion(
+        self, coordinator: Coordinator, part_type: PartType, after_version: int
+    ) -> KeptEntries:
+        """Let a node of its group run `keep_entries`."""
         path, peers = KEPT_ENTRIES_PATH.format(part_type=part_type.name), coordinator.peers
-        members = peers.list_admitted(coordinator.catalog.list_group(part_type.group))
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_KEEPING_TIMEOUT_SECONDS):
-                for member in members:
-                    with contextlib.suppress(RefbankError):
-                        body = await peers.call_peer(member, "POST", path)
-                        # The reply of release 0.6.0 is empty.
-                        return msgspec.json.decode(body, type=int | None) if body else None
-        logger.warning("part_type=%s is deleted with its ledger's audit entries", part_type.name)
-        return None
+        cause = f"no node of group={part_type.group!r} is up"
+        for member in peers.list_admitted(coordinator.catalog.list_group(part_type.group)):
+            if (state := peers.get_state(member)) and state.feature_level < FEATURE_LEVEL_0_7:
+                cause = f"node {member.node_id} needs an upgrade"  # It keeps only 1,000 entries.
+                continue
+            try:
+                body = await peers.call_peer(
+                    member,
+                    "POST",
+                    path,
+                    query={"after_version": after_version},
+                    timeout_seconds=_KEEPING_TIMEOUT_SECONDS,
+                )
+                return msgspec.json.decode(body, type=KeptEntries)
+            except RefbankError as error:
+                cause = f"{member.node_id}: {error}"
+        raise UnavailableError(
+            f"part_type={part_type.name!r} is not deleted, since its audit entries cannot be kept "
+            f"({cause}); if its data is lost, pass --discard-audit-entries"
+        )
 
     async def list_cluster_entries(self) -> list[AuditEntry]:
         return _create_entries(await self._cluster_records.list_records())
 
     async def list_part_type_entries(self, archive: Archive) -> list[AuditEntry]:
         """Include those of the name's deleted part types."""
-        records = await self._cluster_records.list_records(
-            format_subject("part-type", archive.name)
+        stored = await self._list_subject_records(archive)
+        return _create_entries(
+            stored + select_uncopied(await _read_ledger_records(archive), stored)
         )
-        return _create_entries(records + await _read_ledger_records(archive), archive.name)

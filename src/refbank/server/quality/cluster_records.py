@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import time
 from collections.abc import Sequence
@@ -10,7 +11,7 @@ from pathlib import Path
 
 from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
-from refbank.protocol.records import LedgerRecord
+from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import split_removals
 from refbank.quorum import compute_majority
 from refbank.server.archive.entry_copies import EntryCopies
@@ -91,14 +92,30 @@ class ClusterRecords:
             self._reconciliation_due_at = 0.0
 
     async def commit_records(self, records: Sequence[LedgerRecord]) -> None:
-        """Unite the store's records with `records`, without making copies."""
+        """Store `records`, which replace those of the same subject and ID. Make no copies."""
         for batch in _split_records(records):
             await self._coordinator.store.transact(puts=encode_audit_records(*batch))
 
+    async def keep_records(self, records: Sequence[LedgerRecord]) -> None:
+        """Like `commit_records`, and make copies unless the disks are full or slow."""
+        is_copied = False
+        try:
+            await self.commit_records(records)
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                for batch in _split_records(records):
+                    async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
+                        await self._replicate_records(batch)
+                is_copied = True
+        finally:
+            if not is_copied:
+                self._reconciliation_due_at = 0.0
+
     async def add_records(self, records: Sequence[LedgerRecord]) -> None:
-        """Like `commit_records`, and return once they are confirmed."""
-        await self.commit_records(records)
-        for batch in _split_records(records):
+        """Return once a record with each of their IDs is confirmed. A known ID stands."""
+        stored = {record.record_id: record for record in await self.list_records()}
+        united = [stored.get(record.record_id, record) for record in unite_records(records)]
+        await self.commit_records([record for record in united if record.record_id not in stored])
+        for batch in _split_records(united):
             await self._replicate_records(batch)
 
     async def reconcile_copies(self) -> None:
@@ -108,7 +125,8 @@ class ClusterRecords:
         if is_due and self._peers.list_admitted([self._peers.member]):
             copies = set(select_records(await asyncio.to_thread(self._copies.list_entries)))
             stored = await self.list_records()
-            await self.commit_records(list(copies.difference(stored)))
+            stored_ids = {record.record_id for record in stored}
+            await self.commit_records([r for r in copies if r.record_id not in stored_ids])
             await self.store_copies([record for record in stored if record not in copies])
             self._reconciled_epoch = epoch
             self._reconciliation_due_at = now + _RECONCILIATION_INTERVAL_SECONDS

@@ -500,3 +500,21 @@ def test_a_deletion_that_only_clients_have_seen_survives_a_restore(cli, site):
     site.start_cluster()
     cli.read_text("restore", "backup")
     assert site.client.list_deleted_part_types()
+
+
+def test_a_recovery_keeps_an_unused_enrollment_and_a_known_use(cli, site):
+    def enroll_station(issued, directory):
+        site.client.list_credentials()  # It waits for the quorum, and the command does not.
+        return cli.run_command(
+            "credential", "enroll", issued["url"], issued["code"], "-o", directory
+        )
+
+    site.start_cluster("etcd")
+    used, unused = (cli.read_json("credential", "create", name, "--enroll") for name in "ab")
+    site.take_snapshot()
+    assert enroll_station(used, "first").exit_code == 0
+    cli.read_text("backup", "backup")
+    site.recover_snapshot()
+    cli.read_text("restore", "backup", "--decisions-only")
+    assert "used" in enroll_station(used, "second").get_error_line()
+    assert enroll_station(unused, "third").exit_code == 0

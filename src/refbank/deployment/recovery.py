@@ -95,6 +95,14 @@ from refbank.system.files import (
 )
 
 _LOST_NODES_FILE_NAME = "lost-nodes"
+_KEPT_PREFIXES = (
+    keys.REVIEWS,
+    keys.UNMATCHED_RETRACTIONS,
+    keys.BACKUP,
+    keys.AUDIT_RECORDS,
+    keys.ENROLLMENTS,
+    keys.USED_ENROLLMENTS,
+)
 
 
 class RecoveryReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -445,11 +453,10 @@ class _Recovery:
             *self._catalog.heads,
             *(name for name, e in tails.entries.items() if _list_ids(e, Contribution)),
         }
-        kept_prefixes = (keys.REVIEWS, keys.UNMATCHED_RETRACTIONS, keys.BACKUP, keys.AUDIT_RECORDS)
         values = {
             **tails.encode_values(),  # one transaction each, since a tail is ordered by revision
             **{keys.PENDING + name: b"1" for name in pending_names},
-            **{k: r.value for k, r in old_records.items() if k.startswith(kept_prefixes)},
+            **{k: r.value for k, r in old_records.items() if k.startswith(_KEPT_PREFIXES)},
             **self._create_audit_values(epoch, lost_node_ids, reason),
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),

@@ -30,6 +30,8 @@ _UNION_KEYS = (
     keys.AUDIT_RECORDS,
     keys.BACKUP,
     keys.CREDENTIALS,
+    keys.ENROLLMENTS,
+    keys.USED_ENROLLMENTS,
     keys.RECORDS,
     keys.UNMATCHED_RETRACTIONS,
     keys.WITHDRAWN_APPROVALS,

@@ -11,7 +11,12 @@ from refbank.protocol.enrollment import VALID_SECONDS, Enrollment
 from refbank.protocol.limits import validate_digest, validate_name
 from refbank.protocol.messages import Credential
 from refbank.server.cluster import keys
-from refbank.server.cluster.audit_records import Attribution, format_subject
+from refbank.server.cluster.audit_records import (
+    Attribution,
+    decode_audit_records,
+    format_subject,
+    format_subject_prefix,
+)
 from refbank.server.cluster.coordinator import Coordinator
 
 _SWEEP_INTERVAL_SECONDS = 86_400.0
@@ -59,6 +64,16 @@ class Enrollments:
             puts={key: msgspec.json.encode(stored)},
         )
 
+    async def _has_audited_use(self, stored: _StoredEnrollment) -> bool:
+        """A recovery can lose a use, whose audit entry returns from a node or a backup."""
+        if not self._coordinator.catalog.has_had_disaster:
+            return False
+        subject = format_subject("credential", stored.enrollment.credential_id)
+        result = await self._coordinator.transact(reads=[format_subject_prefix(subject)])
+        records = decode_audit_records(result.records)
+        later = (r for r in records if r.created_at >= stored.expires_at - VALID_SECONDS)
+        return any(record.audit and record.audit.action == "enrollment" for record in later)
+
     async def redeem_enrollment(self, enrollment_id: str, address: str | None) -> Enrollment:
         """`address` is the caller's, for the audit log."""
         key, transact = _format_key(enrollment_id), self._coordinator.transact
@@ -72,7 +87,8 @@ class Enrollments:
             )
             puts[keys.USED_ENROLLMENTS + enrollment_id] = b""
             conditions = {key: record.revision, keys.REVOCATIONS + credential_id: 0}
-            is_current = time.time() < stored.expires_at
+            conditions[keys.USED_ENROLLMENTS + enrollment_id] = 0
+            is_current = time.time() < stored.expires_at and not await self._has_audited_use(stored)
             if (
                 is_current
                 and (await transact(conditions=conditions, puts=puts, deletes=[key])).succeeded

@@ -52,6 +52,8 @@ RECOVERED_KEYS = (
     keys.FIRST_VERSION,
     keys.BACKUP,
     keys.AUDIT_RECORDS,
+    keys.ENROLLMENTS,
+    keys.USED_ENROLLMENTS,
 )
 _EMPTY_SNAPSHOT = TransactionResult(True, 0, {})
 ETCD_START_TIMEOUT_SECONDS = 60.0

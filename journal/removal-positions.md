@@ -61,8 +61,12 @@ The guard applies to that version by vector ID, which `test_a_lost_version_of_a_
 
 ## A full disk
 
-A reserve file can be taken by the program that has filled the disk, and an overwrite needs space on a
-copy-on-write file system. Deleting the list would lose the removals that it holds for a restore. So the
-position is in the name of an empty file, which is renamed before each write of the list. That also
-exposes a corrupt list. A disk that hangs or is read-only takes no record at all; that remains, for a
-station with `trust_stored_version`.
+Space that is freed for a retry can be taken by the program that has filled the disk. Deleting the list would
+lose the removals that it holds for a restore. The first fix only kept the position in the name of an empty file,
+since a rename needs no space, and passed no part after such a restart. The campaign's `fill_line_disk` rightly
+failed on that: a station on a full disk must keep judging after a restart in an outage.
+
+So the list is first overwritten in a preallocated file of at least 128 KiB, and then replaced atomically as
+before. The name remains for a copy-on-write file system, a list that has outgrown its space, and corruption. It
+is renamed last, because a kill between it and the list would stop the line. A disk that hangs or is read-only
+takes no record at all; that remains, for a station with `trust_stored_version`.

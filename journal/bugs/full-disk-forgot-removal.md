@@ -6,9 +6,10 @@
 **Cause.** The failed write of the list was only logged, and the restart trusted the older file. A corrupt
 file counted as an empty list in the same way.
 
-**Fix.** The newest removal position is in the name of an empty file, and a rename needs no space.
+**Fix.** The list also goes into a preallocated file, and its position into the name of an empty one. Neither needs
+free space. See [the design](../removal-positions.md), with a first attempt that stopped the line.
 
-**Cost.** One more directory sync for each removal, on the tracker's thread. Such a restart passes no part
-until a node sends the list.
+**Cost.** 128 KiB or twice the list, and two more syncs for each removal, on the tracker's thread. On a full
+copy-on-write file system, such a restart passes no part until a node sends the list.
 
 **Test.** `test_a_restart_in_an_outage_trusts_no_outdated_list` in tests/station/test_removal_guard.py.

@@ -81,3 +81,14 @@ def test_an_outage_excuses_no_removal_that_the_station_knew(line, evidence):
     age_seconds = 1010 if evidence == "confirmation" else None
     line.judge_part(1, threshold=line.threshold, seconds_since_confirmation=age_seconds)
     assert list_promises(line, outage) == ["removal guard"]
+
+
+def test_a_refusal_may_need_the_listed_copies_of_a_removed_row(line):
+    refusal = {"outcome": "not_inspected", "needs_removed_rows": True, "threshold": 1e9}
+    line.judge_part(1, copy_bounds=(0, 10**6), **refusal)
+    line.retract_contribution(0)
+    assert list_promises(line) == ["P5"]
+    line.judge_part(1, copy_bounds=(0, 10**6), **refusal)
+    assert list_promises(line) == ["P5"]
+    line.judge_part(1, copy_bounds=(0, 1), **refusal)
+    assert list_promises(line) == ["P5", "P5"]

@@ -399,6 +399,7 @@ def test_a_pass_on_the_cluster_needs_the_removals_that_its_node_knows(
     "fault",
     [
         "full disk",
+        "full copy-on-write disk",
         "corrupt file",
         pytest.param(
             "failed disk",
@@ -417,6 +418,8 @@ def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatc
         with line.open_ready_station(**options) as station:
             if fault == "failed disk":
                 monkeypatch.setattr(removal_tracker, "write_position_marker", fail_write)
+            if fault in ("failed disk", "full copy-on-write disk"):
+                monkeypatch.setattr(removal_tracker, "write_reserved_file", fail_write)
             if fault != "corrupt file":
                 monkeypatch.setattr(removal_tracker, "write_state_file", fail_write)
             line.remove_defect()
@@ -425,9 +428,13 @@ def test_a_restart_in_an_outage_trusts_no_outdated_list(private_line, monkeypatc
                 line.cluster.kill_node(index)
         monkeypatch.undo()
         if fault == "corrupt file":
-            path = station._components.directory / removal_tracker.REMOVED_ROWS_FILE_NAME
-            path.write_bytes(b"corrupt")
+            for path in station._components.directory.glob("removed-rows-*"):
+                path.write_bytes(b"corrupt")
         with line.open_station(**options) as station:
+            if fault == "full disk":
+                wait_until(lambda: station.inspect_part(line.good_part).outcome == "pass")
+                assert line.is_defect_refused(station)
+                return
             wait_until(
                 lambda: lacks_list(v := station.inspect_part(line.defect)) or v.outcome == "pass"
             )

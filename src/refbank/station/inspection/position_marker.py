@@ -1,7 +1,7 @@
 """Stores the newest removal that a station has heard of in the name of an empty file.
 
 A rename needs no free space. So a restart notices a list of removed rows that is outdated because
-the disk was full, and also one that is corrupt.
+not even its reserved copy could be written, and also one that is corrupt.
 """
 
 from __future__ import annotations

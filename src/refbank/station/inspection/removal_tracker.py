@@ -34,12 +34,14 @@ from refbank.station.epoch_checks import Epoch
 from refbank.station.inspection.clean_versions import CleanVersionProofs
 from refbank.station.inspection.position_marker import read_position_marker, write_position_marker
 from refbank.station.part_type_client import PartTypeClient
+from refbank.station.reserved_file import read_reserved_file, write_reserved_file
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
 from refbank.thread_pool import ThreadPool
 from refbank.timers import scale_timer
 
 REMOVED_ROWS_FILE_NAME = "removed-rows-1"  # 1 is the format version
+_RESERVED_SUFFIX = ".reserved"
 # The guard must apply within 5 s, also if the polled node hangs, which only an unanswered poll
 # shows. A change ends the wait at once.
 _POLL_SECONDS = 2.0
@@ -61,6 +63,17 @@ class _StoredState(msgspec.Struct, frozen=True, kw_only=True):
     required: tuple[tuple[RemovalPosition, float], ...]  # Only release 0.6.0 reads the times.
     pages: tuple[tuple[SignedRemovals, Lineage], ...] = ()
     earlier_lineages: tuple[Lineage, ...] = ()
+    sequence: int = 0  # It rises with each write.
+
+
+def _read_state(path: Path) -> _StoredState | None:
+    """Return the newer of the two copies. The reserved one has no pages, which are large."""
+    state = read_state_file(path, _StoredState)
+    if (content := read_reserved_file(path.with_suffix(_RESERVED_SUFFIX))) is not None:
+        reserved = msgspec.json.decode(content, type=_StoredState)
+        if state is None or reserved.sequence > state.sequence:
+            return msgspec.structs.replace(reserved, pages=state.pages if state else ())
+    return state
 
 
 class RemovalTracker:
@@ -93,9 +106,11 @@ class RemovalTracker:
         self._pages: dict[SignedRemovals, Lineage] = {}
         self._earlier_lineages: tuple[Lineage, ...] = ()  # from which recoveries have led on
         self._owner = binding.identity, bank.part_type_id
-        if (stored := read_state_file(self._path, _StoredState)) is not None:
+        self._sequence = 0
+        self._reserved_state: _StoredState | None = None  # as last written
+        if (stored := _read_state(self._path)) is not None:
             self._owner, self._pages = (stored.cluster, stored.part_type_id), dict(stored.pages)
-            self._earlier_lineages = stored.earlier_lineages
+            self._earlier_lineages, self._sequence = stored.earlier_lineages, stored.sequence
             self._set_rows(RemovedRowList.decode(stored.rows))
             for position, _ in stored.required:
                 self._add_requirement(HeadRemovals(position, position, IdRanges()))
@@ -107,7 +122,8 @@ class RemovalTracker:
         self._epoch = own.epoch if own else None  # of the last head, unless that is an earlier one
         self._polled_owner: tuple[str | None, str] | None = None  # of the last completed poll
         self._poll_error = "no node has answered yet"
-        self._is_dirty = self._is_writing = self._is_closed = False
+        self._is_dirty = bool(stored) and not self._path.with_suffix(_RESERVED_SUFFIX).exists()
+        self._is_writing = self._is_closed = False
         self._polling: concurrent.futures.Future[None] | None = None
         self.request_report: Callable[[], None] = lambda: None  # The list has a new removal.
 
@@ -130,6 +146,10 @@ class RemovalTracker:
     def get_guarded_ids(self) -> IdRanges:
         self._get_rows()
         return self._guarded_ids
+
+    def get_copy_ids(self) -> IdRanges:
+        """Return the guarded rows that are not removed, but listed as near copies."""
+        return self._get_rows().copies
 
     def get_removed_ids(self, version: int) -> IdRanges | None:
         """Return None if the cluster's `version` is known to hold no removed row."""
@@ -419,6 +439,22 @@ class RemovalTracker:
                 self._writer.submit(self._write_file)
                 self._is_writing = True
 
+    def _store_state(self, state: _StoredState, newest: RemovalPosition) -> None:
+        """The marker is last: without a list that reaches it, a restart passes no part."""
+        unpaged = msgspec.structs.replace(state, pages=())
+        if unpaged != self._reserved_state:  # A full disk causes retries, and each could tear it.
+            self._sequence += 1
+            content = msgspec.json.encode(msgspec.structs.replace(unpaged, sequence=self._sequence))
+            with contextlib.suppress(OSError):
+                write_reserved_file(self._path.with_suffix(_RESERVED_SUFFIX), content)
+                self._reserved_state = unpaged
+        try:
+            write_state_file(self._path, msgspec.structs.replace(state, sequence=self._sequence))
+        finally:
+            if newest.epoch is not None and newest != self._marked:
+                write_position_marker(self._path.parent, newest)
+                self._marked = newest
+
     def _write_file(self) -> None:
         has_failed = False
         while True:
@@ -443,12 +479,7 @@ class RemovalTracker:
                 earlier_lineages=self._earlier_lineages,
             )
             try:
-                try:
-                    if newest.epoch is not None and newest != self._marked:
-                        write_position_marker(self._path.parent, newest)
-                        self._marked = newest
-                finally:
-                    write_state_file(self._path, state)
+                self._store_state(state, newest)
             except OSError as error:  # The list in memory applies, and the next poll retries.
                 logger.info("the list of removed rows is not stored: %s", error)
                 has_failed = True

@@ -80,6 +80,10 @@ def _inspect_part(
             top_count=top_count,
         )
     reason = verdict.reason or ""
+    is_guarded, copies = (
+        reason.startswith(REFUSAL_PREFIX),
+        station._components.removals.get_copy_ids(),
+    )
     return events.Verdict(
         part_type=station.part_type,
         station_id=station.station_id,
@@ -92,7 +96,8 @@ def _inspect_part(
         scoring=verdict.scoring,
         seconds_since_confirmation=verdict.seconds_since_confirmation,
         is_unlike_calibration=has_defect and "unlike the calibration" in reason,
-        needs_removed_rows=reason.startswith(REFUSAL_PREFIX),
+        needs_removed_rows=is_guarded,
+        copy_bounds=tuple(copies.bounds.tolist()) if is_guarded else (),
     )
 
 

@@ -173,6 +173,7 @@ class Verdict(_Event, frozen=True, kw_only=True):
     seconds_since_confirmation: float | None = None
     is_unlike_calibration: bool = False  # The load made the part so, and `reason` says so.
     needs_removed_rows: bool = False  # `reason` says that it passes only because of those.
+    copy_bounds: tuple[int, ...] = ()  # then, the `IdRanges` of the station's listed near copies
 
 
 class HeldOutParts(_Event, frozen=True, kw_only=True):

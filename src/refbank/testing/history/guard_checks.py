@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
+from refbank.protocol.id_ranges import IdRanges
 from refbank.testing.history.events import (
     LineOutage,
     QuorumChange,
@@ -72,13 +73,15 @@ def _find_due_time(
 def _score_without_rows(
     verdict: Verdict, snapshot: Snapshot, bank: Bank, calls: Iterable[RemovalCall]
 ) -> float | None:
-    """Return None if the bank holds no row that `calls` remove."""
+    """Return None if the bank holds no row that `calls` remove, and no near copy of one."""
     assert verdict.score is not None
     first_ids = [listed.first_vector_id for listed in snapshot.contributions]
     indices = {listed.contribution_id: i for i, listed in enumerate(snapshot.contributions)}
     owners = np.searchsorted(first_ids, bank.vector_ids, "right") - 1
     is_removed = np.zeros(len(owners), np.bool_)
+    is_copy = IdRanges(verdict.copy_bounds).contains_ids(bank.vector_ids)
     for call in calls:
+        is_removed |= is_copy  # Only a removal has copies.
         if (index := indices.get(call.contribution_id)) is None:
             continue
         if isinstance(call, RetractionCall):

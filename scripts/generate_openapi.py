@@ -36,7 +36,7 @@ from refbank.protocol.copy_waits import CopyWait, HolderNode, WaiverRequest
 from refbank.protocol.endpoint_trust import ScoringUrlQuery, ScoringUrls
 from refbank.protocol.enrollment import Enrollment
 from refbank.protocol.heads import HeadCheck, SignedHead
-from refbank.protocol.holder_lists import HolderReply, HolderUpdate
+from refbank.protocol.holder_lists import HolderReply, HolderUpdate, KeyEndorsement
 from refbank.protocol.identity import Ancestor, ClusterIdentity, IdentityProof, IdentityProofQuery
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, PAGE_SIZE
 from refbank.protocol.manifests import Manifest
@@ -726,6 +726,11 @@ OPERATIONS = {
         "List a station as a holder that has presented its copies, and get the signed list.",
         HolderReply,
         HolderUpdate,
+    ),
+    "check_key_endorsement": Operation(
+        "Present the key that a secret rotation has introduced. Return whether it is trusted.",
+        bool,
+        KeyEndorsement,
     ),
     "list_version_gaps": Operation(
         "List the periods of which a restore or a recovery may have lost uploads.", list[VersionGap]

@@ -265,6 +265,7 @@ def test_every_operation_answers_as_described(
     call("unite_channel", {}, **door)
     call("resume_promotions", 1, **door)
     call("set_awaited_nodes", call("list_holder_nodes"))
+    assert not call("check_key_endorsement", {"public_key": "0" * 64, "signature": ""}, **door)
     assert call("list_copy_waits") == {}
     assert call("waive_copies", {"reason": "scrapped"}, **door) is None
     assert call("list_version_gaps", **door) == []

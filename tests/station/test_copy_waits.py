@@ -13,10 +13,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from refbank import errors
+from refbank import Client, errors
 from refbank.banks.backup import read_backup_index, write_backup_index
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol.copy_waits import CopyWait
+from refbank.protocol.heads import read_statement
 from refbank.protocol.npy import encode_array
 from refbank.protocol.stations import StationReport
 from refbank.storage.directories import LocalDirectory
@@ -25,6 +26,7 @@ from refbank.testing.backup_follower import run_backup_follower
 from refbank.testing.faults.identity_faults import reinstall_storage_nodes
 from refbank.testing.waiting import wait_until
 
+from ..security.test_secret_rotation import run_cluster_command, share_secret
 from .test_restores import Clusters, import_vectors, recover_snapshot, take_snapshot
 from .test_restores import clusters as clusters
 
@@ -140,6 +142,45 @@ def test_a_follower_that_was_current_is_no_proof(clientless_line, clusters):
     wait_until(lambda: not line.client.list_copy_waits())
     with urllib.request.urlopen(request) as response:
         assert response.status == 200
+
+
+def test_a_station_whose_copies_cannot_be_verified_stays_awaited(clientless_line, clusters):
+    line = clientless_line
+    _, receipt, _ = publish_defect(line)
+    clusters.sync_station("witness")
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    with clusters.open_station("witness") as witness:
+        retract_before_witness(line, witness, receipt)
+
+    clusters.restore_backup("backup")  # It does not know the keys of the first restore.
+    for _ in range(2):
+        clusters.sync_station("witness")
+    assert line.client.list_copy_waits()[line.part_type].station_ids == ("witness",)
+    assert receipt.contribution_id in clusters._cluster.get_log_path(0).read_text()
+
+
+def test_a_restore_accepts_copies_from_after_a_secret_rotation(clientless_line, clusters, tmp_path):
+    line, cluster = clientless_line, LocalCluster(tmp_path / "shared", 1)
+    share_secret(cluster)
+    with cluster:
+        line.client = cluster.create_client()
+        line.create_part_type()
+        receipt = import_vectors(line, line.sample_patches(20))
+        run_command(cluster, "backup", line.directory / "backup")
+        for options in [], ["--finish"]:
+            assert run_cluster_command(cluster, "rotate-secret", *options)[0] == 0
+            cluster.stop_node(0)
+            cluster.start_node(0)
+            cluster.wait_until_ready()
+        with Client.from_config(cluster.client_config_path) as line.client:
+            line.publish_vectors(line.sample_patches(20))
+            with line.open_station("witness") as witness:
+                retract_before_witness(line, witness, receipt)
+
+    clusters.restore_backup("backup")
+    clusters.sync_station("witness")
+    assert line.client.get_contribution(line.part_type, receipt.contribution_id).retraction
 
 
 def test_a_waiver_resumes_the_lines_and_unlists_the_station(clientless_line, clusters):
@@ -341,3 +382,14 @@ def test_a_retraction_by_time_names_the_uploads_whose_time_is_unknown(clientless
     assert resent.contribution_id in output and first.contribution_id in output
     assert later.contribution_id not in output  # A Station resends before it sends new approvals.
     assert "unknown" not in retract_range(kept.acknowledged_at - 0.001, time.time() + 60)
+
+
+def test_a_stale_head_of_an_unknown_epoch_stops_no_station(line):
+    line.create_part_type()
+    line.publish_vectors(line.sample_patches(2000))
+    _, _, good = publish_defect(line)
+    with line.open_station() as station:
+        calibrate_station(line, station)
+        statement = read_statement(line.client.get_signed_head(line.part_type))
+        station._components._heads.observe_head_epoch(replace(statement, epoch="earlier"))
+        wait_for_pass(station, good)

@@ -10,6 +10,7 @@ from refbank.testing.waiting import wait_until
 
 from .test_copy_waits import calibrate_station, publish_defect, wait_for_pass
 from .test_restores import Clusters
+from .test_restores import clusters as clusters
 
 
 @pytest.mark.xfail(
@@ -57,3 +58,16 @@ def test_stable_regains_its_rows_after_a_protected_part_type_has_lost_all_versio
         clusters.restore_backup("backup")
         clusters.sync_station()
         assert line.client.get_manifest(name, line.client.get_channel(name).version).row_count > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost cluster has stored it")
+def test_a_retraction_that_no_holder_has_stored_survives_a_restore(clientless_line, clusters):
+    line = clientless_line
+    defect, receipt, _ = publish_defect(line)
+    clusters.sync_station()
+    clusters.run_command("backup", "backup")
+    line.retract_contribution(receipt)
+    clusters.restore_backup("backup")
+    clusters.sync_station()
+    wait_until(lambda: not line.client.list_copy_waits())
+    assert line.compute_distances(defect).max() > 0

@@ -11,6 +11,7 @@ import msgspec
 
 from refbank.errors import ConflictError
 from refbank.protocol import credentials
+from refbank.protocol.holder_lists import endorse_key
 from refbank.protocol.messages import Credential, Member
 from refbank.protocol.signatures import SigningKey
 from refbank.server.keyring import (
@@ -96,10 +97,13 @@ class ClusterKeys:
         ]
         ending = [c for c in issued if not (c.revoked or outlives_shared_secret(c))]
         write_checked_file(self._ending_path, msgspec.json.encode(ending))
+        cluster_secret = secrets.token_hex(32)
+        public_key = SigningKey(cluster_secret).public_key
         self._write_secrets(
             msgspec.structs.replace(
                 stored,
-                cluster_secret=secrets.token_hex(32),
+                cluster_secret=cluster_secret,
+                key_endorsement=endorse_key(SigningKey(stored.shared_secret), public_key),
                 carried_token_digests=frozenset(map(credentials.compute_token_digest, tokens)),
             )
         )

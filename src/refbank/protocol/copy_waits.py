@@ -54,6 +54,11 @@ def format_epoch_id(cluster_id: str | None, epoch: str | None) -> str:
     return f"{cluster_id}/{epoch}"
 
 
+def parse_epoch_id(epoch_id: str) -> tuple[str, str]:
+    cluster_id, _, epoch = epoch_id.partition("/")
+    return cluster_id, epoch
+
+
 def _format_ids(noun: str, ids: tuple[str, ...], count: int) -> list[str]:
     omitted = f" and {count - len(ids)} more" if count > len(ids) else ""
     return [f"{noun}{'s' * (count > 1)} {', '.join(ids)}{omitted}"] if count else []
@@ -76,6 +81,7 @@ def describe_copy_wait(part_type: str, wait: CopyWait | None = None) -> str:
         )
     return (
         f"{prefix} these have presented their copies of removals and protections: {holders}. "
-        "Connect them. If they cannot return, repeat the decisions that were not reported as "
-        f"backed up, and run `refbank cluster waive-copies {part_type}`"
+        "Connect them. If one cannot return, or the nodes log that they are ignoring its removals, "
+        "repeat the decisions that were not reported as backed up, and run "
+        f"`refbank cluster waive-copies {part_type}`"
     )

@@ -19,12 +19,20 @@ from refbank.protocol.signatures import SigningKey, verify_signature
 MAX_HOLDER_UPDATE_BYTES = 2**23
 
 
+class KeyEndorsement(msgspec.Struct, frozen=True, kw_only=True):
+    """The key before a secret rotation vouches for the next, which an older backup lacks."""
+
+    public_key: Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
+    signature: Annotated[str, Meta(max_length=256)]
+
+
 class HolderStatement(msgspec.Struct, frozen=True, kw_only=True):
     cluster: ClusterIdentity
     epoch_id: str
     part_type_id: str
     station_ids: tuple[str, ...]
     revoked_ids: tuple[str, ...]  # of credentials
+    key_endorsement: KeyEndorsement | None = None
 
 
 class SignedHolders(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,12 +46,25 @@ class HolderUpdate(msgspec.Struct, frozen=True, kw_only=True):
     epoch_id: Annotated[str, Meta(max_length=200)]
     signature: Annotated[str, Meta(max_length=256)] | None = None  # of its stored list
     signed: SignedHolders | None = None  # that list, if the cluster may have lost some of it
+    # False if the cluster lacks some of those removals, because no known key has signed them.
+    is_complete: bool = True
     needs_current_list: bool = False  # Otherwise, its stations may be those of a minute ago.
 
 
 class HolderReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     signed: SignedHolders | None = None  # None if the station has this list
     head: SignedHead | None = None  # after a presented list, which can reopen the wait for copies
+    current_epoch_id: str | None = None  # if the update has named another one, and is ignored
+
+
+def endorse_key(previous: SigningKey, public_key: str) -> KeyEndorsement:
+    signature = previous.sign_message("successor-key", public_key.encode())
+    return KeyEndorsement(public_key=public_key, signature=signature)
+
+
+def verify_endorsement(public_keys: Iterable[str], endorsement: KeyEndorsement) -> bool:
+    message, signature = endorsement.public_key.encode(), endorsement.signature
+    return any(verify_signature(key, "successor-key", message, signature) for key in public_keys)
 
 
 def sign_holders(key: SigningKey, statement: HolderStatement) -> SignedHolders:

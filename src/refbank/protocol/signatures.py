@@ -22,6 +22,7 @@ Purpose = Literal[
     "removed-rows",
     "scoring-urls",
     "holders",
+    "successor-key",
 ]
 
 

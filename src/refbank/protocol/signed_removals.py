@@ -59,6 +59,7 @@ class RemovalCheck(msgspec.Struct, frozen=True, kw_only=True):
 
     outcome: Literal["present", "pending", "repeated", "ignored"]
     version: int = 0
+    lacks_removals: bool = False  # They are ignored, but claim a history that the cluster shares.
 
 
 def sign_removals(key: SigningKey, statement: RemovalStatement) -> SignedRemovals:

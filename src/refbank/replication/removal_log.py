@@ -29,6 +29,7 @@ class _State(msgspec.Struct, frozen=True, kw_only=True):
     chain_starts: tuple[int, ...] = (0,)
     check_id: str = ""  # of the last `start_check`
     needs_check: bool = False
+    has_refused_pages: bool = False  # The cluster of that check lacks their removals.
 
 
 class RemovalLog:
@@ -55,6 +56,10 @@ class RemovalLog:
     @property
     def needs_check(self) -> bool:
         return self._state.needs_check
+
+    @property
+    def has_refused_pages(self) -> bool:
+        return self._state.has_refused_pages
 
     def _get_page_path(self, index: int) -> Path:
         return self._directory / f"page-{index}"
@@ -114,7 +119,7 @@ class RemovalLog:
         """Call it with a new `check_id` after each restore or recovery. Idempotent."""
         if check_id == self.check_id:
             return
-        self._state = state = replace(self._state, check_id=check_id)
+        self._state = state = replace(self._state, check_id=check_id, has_refused_pages=False)
         self._unchecked_count, self._recheck_count, self.removal_version = state.page_count, 0, 0
         if self.has_pages:
             starts = tuple(sorted({*state.chain_starts, state.page_count}))
@@ -135,6 +140,8 @@ class RemovalLog:
 
     def record_check(self, check: RemovalCheck) -> None:
         """`check` is the response to the page from `read_unchecked_page`."""
+        if check.lacks_removals:
+            self._state = replace(self._state, has_refused_pages=True)
         if check.outcome == "pending":
             self._recheck_count = self._recheck_count or self._unchecked_count
         if check.outcome == "present":

@@ -15,6 +15,7 @@ from refbank.formats import decode_record
 from refbank.protocol import credentials, node_tokens
 from refbank.protocol.config_files import read_text_file
 from refbank.protocol.credentials import INVALID_TOKEN_MESSAGE
+from refbank.protocol.holder_lists import KeyEndorsement
 from refbank.protocol.messages import Credential
 from refbank.protocol.node_tokens import NODE_TOKEN_HEADER, Audience
 from refbank.protocol.signatures import SigningKey
@@ -38,6 +39,7 @@ class NodeSecrets(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     carried_token_digests: frozenset[str] = frozenset()
     # Of the token in the cluster directory's client.toml. None if an earlier release signed it.
     first_administrator: Credential | None = None
+    key_endorsement: KeyEndorsement | None = None  # by the shared secret, from its rotation on
 
     def __repr__(self) -> str:
         return "NodeSecrets(...)"
@@ -80,6 +82,7 @@ def read_node_secrets(path: Path) -> NodeSecrets:
 class Keyring:
     def __init__(self, secrets: NodeSecrets, node_id: str) -> None:
         self._secrets, self.first_administrator = secrets, secrets.first_administrator
+        self.key_endorsement = secrets.key_endorsement
         self.signing_key = SigningKey(secrets.cluster_secret) if secrets.cluster_secret else None
         credential = credentials.create_credential("node", node_id)
         self._holder_key = self.signing_key or SigningKey(secrets.holder_secret or "")

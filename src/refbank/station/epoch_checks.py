@@ -32,7 +32,9 @@ class EpochChecks:
     def __init__(self, stored_heads: Sequence[HeadStatement]) -> None:
         """A head stays stored until a later one's epoch is checked, so only the first counts."""
         self._checked = {get_head_epoch(head) for head in stored_heads[:1]}
-        self.newest = next(iter(self._checked), None)  # the last to be observed for the first time
+        self.newest = next(
+            iter(self._checked), None
+        )  # the last new one, or as a quorum has named it
         self.unchecked: dict[Epoch, float] = {}  # with the monotonic time of its first observation
         for head in stored_heads[1:]:
             self.observe_epoch(get_head_epoch(head))

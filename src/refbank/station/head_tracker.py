@@ -17,7 +17,7 @@ from pathlib import Path
 
 from refbank.client.sync_client import Client
 from refbank.errors import ForeignClusterError, NotFoundError, RefbankError, UnavailableError
-from refbank.protocol.copy_waits import format_epoch_id
+from refbank.protocol.copy_waits import format_epoch_id, parse_epoch_id
 from refbank.protocol.heads import HeadStatement, SignedHead, read_statement
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.scores import ScoreResult
@@ -364,6 +364,8 @@ class HeadTracker:
                 with self._changed:
                     epochs, newest = self._epochs.unchecked, self._epochs.newest
                 self._needs_check |= bool(epochs)
+                if newest is not None:
+                    self.holders.present_endorsement(format_epoch_id(*newest), timeout_seconds)
                 with contextlib.suppress(NotFoundError):  # The part type is deleted.
                     self._check_heads(timeout_seconds)
                 self._present_removals(timeout_seconds)
@@ -383,17 +385,27 @@ class HeadTracker:
         self, epoch: Epoch | None, timeout_seconds: float, *, needs_current_list: bool
     ) -> None:
         """Tell the cluster that the station has presented all of its copies in `epoch`."""
-        epoch_id = None if epoch is None else format_epoch_id(*epoch)
-        if epoch and epoch_id and (needs_current_list or self.holders.is_update_due(epoch_id)):
-            try:
+        if epoch is None:
+            return
+        epoch_id = current_id = format_epoch_id(*epoch)
+        try:
+            if needs_current_list or self.holders.is_update_due(epoch_id):
                 self.present_unpublished_removals(epoch, timeout_seconds)
-                self.holders.update_list(
-                    epoch_id, timeout_seconds, needs_current_list=needs_current_list
+                current_id = self.holders.update_list(
+                    epoch_id,
+                    timeout_seconds,
+                    is_complete=not self._removals.has_refused_pages,
+                    needs_current_list=needs_current_list,
                 )
-            except UnavailableError as error:  # The next update repeats it.
-                if self.holders.needs_presentation(epoch_id):
-                    raise
-                logger.info("the station's list of holders is not updated: %s", error)
+        except UnavailableError as error:  # The next update repeats it.
+            if self.holders.needs_presentation(epoch_id):
+                raise
+            logger.info("the station's list of holders is not updated: %s", error)
+        if current_id != epoch_id:
+            with self._changed:
+                self._epochs.observe_epoch(current := parse_epoch_id(current_id))
+                self._epochs.newest, self._is_requested = current, not self._is_stopping
+                self._changed.notify_all()
 
     def _present_removals(self, timeout_seconds: float) -> None:
         try:

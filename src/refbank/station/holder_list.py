@@ -7,10 +7,12 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from refbank.client.sync_client import Client
 from refbank.errors import ConflictError, NotFoundError
 from refbank.protocol.heads import HeadStatement, read_statement
-from refbank.protocol.holder_lists import HolderUpdate, SignedHolders, read_holders
+from refbank.protocol.holder_lists import HolderReply, HolderUpdate, SignedHolders, read_holders
 from refbank.station.state_files import read_state_file, write_state_file
 
 _UPDATE_INTERVAL_SECONDS = 60.0
@@ -37,42 +39,52 @@ class HolderList:
             return True
         return time.monotonic() - self._updated[1] > _UPDATE_INTERVAL_SECONDS
 
-    def _exchange_lists(
-        self, epoch_id: str, timeout_seconds: float, *, presents: bool, needs_current_list: bool
-    ) -> SignedHolders | None:
-        update = HolderUpdate(
-            epoch_id=epoch_id,
-            signature=self._signed.signature if self._signed else None,
-            signed=self._signed if presents else None,
-            needs_current_list=needs_current_list,
-        )
+    def present_endorsement(self, epoch_id: str, timeout_seconds: float) -> None:
+        """Call it before any copy is presented, since the backup may predate a secret rotation."""
+        is_needed = self.needs_presentation(epoch_id)
+        if self._signed and is_needed and (item := read_holders(self._signed).key_endorsement):
+            with contextlib.suppress(NotFoundError):
+                self._client.check_key_endorsement(
+                    self._part_type, item, timeout_seconds=timeout_seconds
+                )
+
+    def _exchange_lists(self, update: HolderUpdate, timeout_seconds: float) -> HolderReply:
         reply = self._client.update_holder(
             self._part_type, self._station_id, update, timeout_seconds=timeout_seconds
         )
-        if reply.head is not None:
-            self.observe_head(read_statement(reply.head))
         stored_ids = set(read_holders(self._signed).revoked_ids) if self._signed else set()
-        if presents or not reply.signed or stored_ids <= {*read_holders(reply.signed).revoked_ids}:
-            return reply.signed
+        new = reply.signed
+        if update.signed or new is None or stored_ids.issubset(read_holders(new).revoked_ids):
+            return reply
         # The cluster may have gone back in time unnoticed.
-        return self._exchange_lists(
-            epoch_id, timeout_seconds, presents=True, needs_current_list=True
-        )
+        return self._exchange_lists(replace(update, signed=self._signed), timeout_seconds)
 
     def update_list(
-        self, epoch_id: str, timeout_seconds: float, *, needs_current_list: bool
-    ) -> None:
-        """Call it once the station's heads and removals are presented in the epoch `epoch_id`."""
-        # The part type is lost or retired, or the cluster has a node of release 0.6.0.
-        with contextlib.suppress(ConflictError, NotFoundError):
-            if signed := self._exchange_lists(
-                epoch_id,
-                timeout_seconds,
-                presents=self.needs_presentation(epoch_id),
-                needs_current_list=needs_current_list,
-            ):
-                self._signed = signed
-                with contextlib.suppress(OSError):  # The other stations have the list too.
-                    write_state_file(self._path, signed)
+        self, epoch_id: str, timeout_seconds: float, *, is_complete: bool, needs_current_list: bool
+    ) -> str:
+        """Call it once the station's heads and removals are presented in the epoch `epoch_id`.
+
+        Return the cluster's epoch ID. A stale node's head may have named another one.
+        """
+        update = HolderUpdate(
+            epoch_id=epoch_id,
+            signature=self._signed.signature if self._signed else None,
+            signed=self._signed if self.needs_presentation(epoch_id) else None,
+            is_complete=is_complete,
+            needs_current_list=needs_current_list,
+        )
+        try:
+            reply = self._exchange_lists(update, timeout_seconds)
+        except (ConflictError, NotFoundError):  # The part type is lost, or a node runs 0.6.0.
+            reply = HolderReply()
+        if reply.current_epoch_id is not None:
+            return reply.current_epoch_id
+        if reply.head is not None:
+            self.observe_head(read_statement(reply.head))
+        if reply.signed is not None:
+            self._signed = reply.signed
+            with contextlib.suppress(OSError):  # The other stations have the list too.
+                write_state_file(self._path, reply.signed)
         self._list_epoch_id = epoch_id if self._signed else None
         self._updated = epoch_id, time.monotonic()
+        return epoch_id

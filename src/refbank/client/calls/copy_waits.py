@@ -8,7 +8,7 @@ from refbank.client.calls.base import BaseCalls, create_message
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
 from refbank.protocol.copy_waits import CopyWait, HolderNode, WaiverRequest
-from refbank.protocol.holder_lists import HolderReply, HolderUpdate
+from refbank.protocol.holder_lists import HolderReply, HolderUpdate, KeyEndorsement
 from refbank.protocol.limits import validate_name
 from refbank.protocol.version_gaps import VersionGap
 
@@ -43,6 +43,13 @@ class CopyWaitCalls(BaseCalls):
         """List the station as a holder of copies, which it has presented in `update.epoch_id`."""
         path = format_path(part_type, "holders", validate_name(station_id, "station_id"))
         return await self._request("PUT", path, HolderReply, timeout_seconds, message=update)
+
+    async def check_key_endorsement(
+        self, part_type: str, endorsement: KeyEndorsement, *, timeout_seconds: float = TIMEOUT
+    ) -> bool:
+        """Return whether the cluster now accepts the copies that the endorsed key has signed."""
+        path = format_path(part_type, "key-endorsements")
+        return await self._request("POST", path, bool, timeout_seconds, message=endorsement)
 
     async def list_holder_nodes(
         self, *, timeout_seconds: float = TIMEOUT

@@ -8,9 +8,15 @@ from typing import Annotated, Any
 import msgspec
 from aiohttp import web
 
-from refbank.errors import UnavailableError
 from refbank.protocol.copy_waits import CopyWait, HolderNode, NodePresentation, WaiverRequest
-from refbank.protocol.holder_lists import MAX_HOLDER_UPDATE_BYTES, HolderUpdate, verify_holders
+from refbank.protocol.holder_lists import (
+    MAX_HOLDER_UPDATE_BYTES,
+    HolderReply,
+    HolderUpdate,
+    KeyEndorsement,
+    verify_endorsement,
+    verify_holders,
+)
 from refbank.protocol.limits import MAX_SEQUENCE, validate_name
 from refbank.server.api.requests import CREDENTIAL_KEY, create_json_response, read_message
 from refbank.server.api.routes import (
@@ -26,6 +32,7 @@ from refbank.server.api.stations import authorize_station
 from refbank.server.cluster.administration import restore_credential
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.ingest.removal_witness import PRESENTATIONS_PATH
+from refbank.server.ledger.receipt_signatures import trust_receipt_key
 from refbank.server.node import Node
 
 _Revision: Any = Annotated[int, msgspec.Meta(ge=0, le=MAX_SEQUENCE)] | None
@@ -43,6 +50,13 @@ class CopyWaitApi:
         holder, limit = PART_TYPE + "/holders/{station_id}", MAX_HOLDER_UPDATE_BYTES
         return [
             Endpoint("PUT", holder, self.update_holder, CONTRIBUTORS, "group", limit),
+            Endpoint(
+                "POST",
+                PART_TYPE + "/key-endorsements",
+                self.check_key_endorsement,
+                CONTRIBUTORS,
+                "storage",
+            ),
             Endpoint("GET", "/v1/holder-nodes", self.list_holder_nodes, ADMINISTRATORS, "storage"),
             Endpoint("PUT", nodes, self.set_awaited_nodes, ADMINISTRATORS, "storage"),
             Endpoint("PUT", revision, self.resume_promotions, ADMINISTRATORS, "group"),
@@ -61,7 +75,7 @@ class CopyWaitApi:
         if update.signed is not None or update.epoch_id != catalog.epoch_id:
             await node.coordinator.refresh_catalog()
         if update.epoch_id != catalog.epoch_id:
-            raise UnavailableError(f"epoch_id={update.epoch_id!r} is not the current one")
+            return create_json_response(HolderReply(current_epoch_id=catalog.epoch_id))
         archive = await node.archives.open_archive(request.match_info["part_type"])
         if update.signed is not None:
             public_keys = await node.receipt_signer.list_trusted_keys(node.coordinator)
@@ -72,10 +86,18 @@ class CopyWaitApi:
                 await node.holders.apply_list(archive, statement, credential.subject)
             if credential.role == "station":  # Its token may be newer than the backup.
                 await restore_credential(node.coordinator, credential)
-        key = node.keyring.get_signing_key()
         return create_json_response(
-            await node.holders.record_presentation(archive, station_id, update, key)
+            await node.holders.record_presentation(archive, station_id, update, node.keyring)
         )
+
+    async def check_key_endorsement(self, request: web.Request) -> web.Response:
+        """Trust the key to which a backup's cluster has rotated. Return whether it is trusted."""
+        node, endorsement = self._node, await read_message(request, KeyEndorsement)
+        public_keys = await node.receipt_signer.list_trusted_keys(node.coordinator)
+        is_known = endorsement.public_key in public_keys
+        if is_new := not is_known and verify_endorsement(public_keys, endorsement):
+            await trust_receipt_key(node.coordinator, endorsement.public_key)
+        return create_json_response(is_known or is_new)
 
     async def list_holder_nodes(self, _: web.Request) -> web.Response:
         """For a backup. Null while a node of release 0.6.0 keeps the stations from being listed."""

@@ -25,7 +25,11 @@ from refbank.server.api.requests import (
 )
 from refbank.server.api.routes import ADMINISTRATORS, CONTRIBUTORS, PART_TYPE, READERS, Endpoint
 from refbank.server.ingest.removal_set import RemovalSet
-from refbank.server.ingest.signed_removals import add_signed_removals, read_removal_page
+from refbank.server.ingest.signed_removals import (
+    add_signed_removals,
+    list_unverified_removals,
+    read_removal_page,
+)
 from refbank.server.node import Node
 
 logger = logging.getLogger(__name__)
@@ -91,12 +95,16 @@ class SignedRemovalApi:
         public_keys = await node.receipt_signer.list_trusted_keys(node.coordinator)
         statement = verify_removals(public_keys, signed)
         if statement is None or statement.part_type_id != archive.part_type.part_type_id:
+            missing = await list_unverified_removals(archive, signed)
             logger.warning(
-                "ignoring removals from %r: no known key has signed them for part_type_id=%r",
+                "ignoring removals from %r: no known key has signed them for part_type_id=%r; "
+                "the cluster lacks %.4000r",
                 request[CREDENTIAL_KEY].subject,
                 archive.part_type.part_type_id,
+                [(item.kind, item.target, item.row_indices[:100]) for item in missing],
             )
-            return create_json_response(RemovalCheck(outcome="ignored"))
+            check = RemovalCheck(outcome="ignored", lacks_removals=bool(missing))
+            return create_json_response(check)
         await node.coordinator.refresh_catalog()  # It may lack the last step of the restore.
         if classify_cluster(statement.cluster, node.identity.get_identity()) == "foreign":
             return create_json_response(RemovalCheck(outcome="ignored"))

@@ -30,7 +30,6 @@ from refbank.protocol.records import (
     format_holder_key,
     list_holders,
 )
-from refbank.protocol.signatures import SigningKey
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, StationReport
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.archives import Archives
@@ -40,6 +39,7 @@ from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import SingleFlight
 from refbank.server.ingest.record_set import RecordSet, Update
+from refbank.server.keyring import Keyring
 from refbank.server.quality.records import PartTypeRecords
 from refbank.timers import scale_timer
 
@@ -126,11 +126,13 @@ class Holders:
             await self._waits.reopen_wait(archive)
 
     async def record_presentation(
-        self, archive: Archive, station_id: str, update: HolderUpdate, key: SigningKey
+        self, archive: Archive, station_id: str, update: HolderUpdate, keyring: Keyring
     ) -> HolderReply:
         """The caller has applied `update.signed`. It reads nothing for a listed station."""
         catalog, name = self._catalog, archive.name
-        await self._record_station(archive, station_id, update.epoch_id)
+        await self._record_station(
+            archive, station_id, update.epoch_id if update.is_complete else ""
+        )
         max_age_seconds = 0.0 if update.needs_current_list or update.signed else _CACHE_SECONDS
         holders = await self._read_holders(archive, max_age_seconds)
         if update.signed is not None:  # The reply spares the last station a wait for the next head.
@@ -145,8 +147,9 @@ class Holders:
             part_type_id=archive.part_type_id,
             station_ids=tuple(sorted({station_id, *holders.epoch_ids})),
             revoked_ids=tuple(sorted(catalog.revoked_ids)),
+            key_endorsement=keyring.key_endorsement,
         )
-        signed = sign_holders(key, statement)
+        signed = sign_holders(keyring.get_signing_key(), statement)
         return HolderReply(
             signed=None if signed.signature == update.signature else signed,
             head=catalog.get_signed_head(name) if update.signed else None,

@@ -52,7 +52,8 @@ class RemovalWitness:
         catalog = self._catalog
         log = self._logs.get(catalog.part_types[name].part_type_id)
         check_id = f"{get_cluster_id(catalog.identity)}/{catalog.position[0]}"
-        return log is not None and log.check_id == check_id and not log.needs_check
+        is_checked = log is not None and log.check_id == check_id and not log.needs_check
+        return log is not None and is_checked and not log.has_refused_pages
 
     async def _report_presentation(self) -> None:
         """Tell a voter once the logs of all waiting part types are presented."""

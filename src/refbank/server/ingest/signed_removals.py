@@ -5,7 +5,8 @@ from __future__ import annotations
 import msgspec
 
 from refbank.banks.history import History
-from refbank.protocol.identity import ClusterIdentity
+from refbank.formats import DECODE_ERRORS
+from refbank.protocol.identity import ClusterIdentity, shares_history
 from refbank.protocol.ledger import Removal
 from refbank.protocol.removals import StoredRemoval, convert_to_stored, unite_removals
 from refbank.protocol.signatures import SigningKey
@@ -14,6 +15,7 @@ from refbank.protocol.signed_removals import (
     RemovalPage,
     RemovalQuery,
     RemovalStatement,
+    SignedRemovals,
     sign_removals,
 )
 from refbank.server.archive.archive import Archive
@@ -81,6 +83,33 @@ def _summarize_check(snapshot: LedgerSnapshot, removals: list[Removal]) -> Remov
     if None in versions:
         return RemovalCheck(outcome="pending")
     return RemovalCheck(outcome="repeated", version=max(filter(None, versions), default=0))
+
+
+def _select_missing(snapshot: LedgerSnapshot, removals: list[Removal]) -> list[Removal]:
+    def is_missing(removal: Removal) -> bool:
+        known = snapshot.find_removals([removal.target])
+        return all(r.kind == "withdrawal" and r.removal_id != removal.removal_id for r in known)
+
+    return list(filter(is_missing, _exclude_covered(snapshot, removals)))
+
+
+async def list_unverified_removals(archive: Archive, signed: SignedRemovals) -> list[Removal]:
+    """Return the removals that the cluster lacks, if `signed` claims a history that it shares.
+
+    Two restores of one backup have different keys, so neither can verify the other's pages.
+    """
+    try:
+        statement = msgspec.json.decode(signed.statement, type=RemovalStatement)
+    except DECODE_ERRORS:
+        return []
+    identity = archive.coordinator.catalog.identity
+    is_own = identity is not None and identity.cluster_id == statement.cluster.cluster_id
+    is_related = is_own or (identity is not None and shares_history(statement.cluster, identity))
+    if not is_related or statement.part_type_id != archive.part_type_id:
+        return []
+    snapshot = await RemovalSet(archive).read_ledger(list_ledger_keys(archive.name))
+    removals = unite_removals(statement.removals)
+    return await archive.fetcher.read_locally(_select_missing, snapshot, removals)
 
 
 async def add_signed_removals(archive: Archive, statement: RemovalStatement) -> RemovalCheck:

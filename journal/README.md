@@ -79,6 +79,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 - [Channels](channels.md)
 - [`stable` waits after a disaster](suspended-promotions.md)
+- [After a disaster, lines wait for the holders of copies](copy-waits.md)
 - [Evaluation, and the gate's computation](promotion-gate.md)
 - [Stored protections](stored-protections.md)
 - [One kind of confirmed record](confirmed-records.md)

@@ -60,7 +60,18 @@ Only this design was built.
 
 ## Time to the first pass
 
-MEASUREMENTS
+One node with SQLite, a bank of 6,000 rows, default timers and stations with replicas, on four cores of a busy
+machine. Each case ran three times at once. The time starts when the first station is opened after the restore, or
+with the waiver's command, and ends at the line's first pass. The restore itself took 2.5 to 3.5 s, and 2.6 s in 0.6.0.
+
+| Case | Seconds |
+| --- | --- |
+| The backup lists no holder | 0.25, 0.45, 0.46 |
+| The line is the only holder | 0.17, 0.17, 0.18 |
+| Four holders, opened in turn | 0.53, 0.54, 0.54 |
+| The same in release 0.6.0, which does not wait | 0.32, 0.34, 0.37 |
+| One holder is absent, and is waived | 0.60, 0.69, 0.74 |
+| Four stations of 0.6.0; or two, of which one is absent and waived (one run each) | 64.8; 0.66 |
 
 ## Wrong guesses
 

@@ -55,8 +55,10 @@ Independent checks found five more ways in which kept-back rows reached `stable`
 | A part type that lost all versions | The first version becomes `stable` unchecked | An empty version comes first. Leaving `stable` at no version would have been a new state for every reader of it |
 | A second restore of that state | Any presented `stable` let the first version through | It must be a lost version |
 
-## What remains
+## What remained in 0.6.0
 
 A protection is still lost if no backup has it and no station that has seen it connects before the next
 upload. Where a station's head may end the suspension, uploads do not wait for the first version. So
 an import in those seconds can reach `stable` if another station then shows both a protection and a lost promotion.
+
+Release 0.7.0 suspends every restore, and ends no suspension before [all holders have connected](copy-waits.md).

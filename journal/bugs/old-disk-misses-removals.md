@@ -32,3 +32,7 @@ disk returns to the image. The disk and the cluster are now the same in both run
 does the same, and in the second it must send the confirmed approval. Refusing withdrawals during an
 outage would only leave the batch to be sent from an intact disk too. The expected failure is
 `test_old_disk_does_not_send_a_batch_that_was_withdrawn_in_an_outage`, in the same file.
+
+**Narrowed in 0.7.0 (K18).** The station now sends such a withdrawal as soon as a node answers, instead of at the next
+sync (`test_a_withdrawal_in_an_outage_reaches_the_cluster_before_the_next_sync`). The expected failure now stops the
+nodes, and covers a disk that goes back before the outage has ended.

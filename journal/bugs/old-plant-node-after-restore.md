@@ -20,3 +20,9 @@ them, and without TLS a majority of the endpoints does. Their `seconds_since_con
 
 **Test.** `test_a_plant_node_with_an_old_bundle_stops_serving_after_a_restore` in
 tests/station/test_restores.py is expected to fail.
+
+**Second attempt, for 0.7.0 (K9).** The restore and the status now name each station and node that has not moved, and
+[no line of the new cluster resumes](../copy-waits.md) until they have, or an operator waives them. So nobody overlooks
+such a plant. It still judges on the old bank. A delegation to a restore key, signed in advance, was worked through and
+not built: the old clients accept only the old authority's certificates, so the backup would need a private key with
+which anyone who reads it could stop every line, and the new cluster need not have the old addresses.

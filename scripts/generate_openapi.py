@@ -657,6 +657,11 @@ OPERATIONS = {
     ),
     "list_unversioned_names": Operation("List the part types with unpublished state.", list[str]),
     "list_head_digests": Operation("Read each part type's newest digest.", dict[str, str]),
+    "list_uploads": Operation(
+        "List the acknowledged uploads that a version lacks, for a backup.",
+        backups.UploadList,
+        query=removals.RemovalListQuery,
+    ),
     "get_subject_state": Operation(
         "Read the part type, tombstones and credential of a name or ID.", backups.SubjectState
     ),
@@ -691,6 +696,12 @@ OPERATIONS = {
     "restore_pack": Operation("Make the blobs of an uploaded pack readable.", str),
     "restore_head": Operation(
         "Make an uploaded manifest the head; return its version.", int, channels.ChannelState
+    ),
+    "restore_upload": Operation(
+        "Take a lost upload from a backup or an old disk; return its state.",
+        str,
+        Content("The ledger's entry as JSON, and then its blob, if that is intact."),
+        query=restore.LostUploadQuery,
     ),
     "unite_channel": Operation(
         "Take a backup's later policy and higher stable, and suspend stable.",

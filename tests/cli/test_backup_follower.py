@@ -313,7 +313,7 @@ def test_a_killed_follower_continues(cli, cluster, start_follower, publish_rows,
     (entry,) = read_backup(DIRECTORY).entries
     assert entry.version == version
     assert [removal.contribution_id for removal in read_all_removals(DIRECTORY, entry)] == ids[:1]
-    assert list_backup_problems(client) == {}
+    assert [kind for kind, _ in list_backup_problems(client)] == ["backup_follower_down"]
 
 
 def test_a_follower_continues_while_nodes_fail(cli, start_follower, publish_rows):
@@ -394,6 +394,11 @@ def test_a_cluster_that_is_behind_the_backup_is_refused(
         if lost == "deletion":
             assert "part-type delete hood" in cli.read_error("restore", BACKUP, "--decisions-only")
             client.delete_part_type("hood")
+        elif lost == "version":  # The backup has proved the rollback.
+            behind.stop_node(0)
+            cli.read_text("cluster", "recover", "--yes", "--config", behind.get_config_path(0))
+            behind.start_node(0)
+            behind.wait_until_ready()
         cli.read_text("restore", BACKUP, "--decisions-only")
         cli.read_text("backup", "other" if lost == "version" else BACKUP)
         assert bool(client.get_contribution("door", first_id).retraction) == (lost == "version")

@@ -138,7 +138,7 @@ def test_every_operation_answers_as_described(
     call("add_station_entries", [entry], **door, station_id="s1")
     assert len(call("list_audit_entries", **door, action="override")) == 1
     call("add_cluster_records", call("list_cluster_records"))
-    call("keep_near_copies", **contribution, reason="normal")
+    call("keep_near_copies", {}, **contribution, reason="normal")
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (
@@ -246,6 +246,9 @@ def test_every_operation_answers_as_described(
     recorded = call("list_removals", **door)["removals"]
     assert {item["kind"] for item in recorded} == {"retraction", "withdrawal", "rejection"}
     call("add_removals", recorded, **door)
+    uploads = call("list_uploads", **door)["uploads"]
+    entry = json.dumps(uploads[0]).encode()
+    call("restore_upload", entry, entry_bytes=len(entry), **door)
     call("store_record_blob", b"patches", **door)
     call("add_records", call("list_records", **door)["records"], **door)
     imaged = {"dimension": 16, "extractor_id": compute_extractor_id(b"model")}

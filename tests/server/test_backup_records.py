@@ -174,6 +174,16 @@ async def test_a_followers_error_is_listed_until_a_backup_succeeds(registry, _):
 
 
 @run_async
+async def test_a_stopped_follower_stays_listed_while_another_restarts(registry, _):
+    await registry.register_follower("f", HEARTBEAT)
+    await registry.unregister_follower("f")
+    await registry.register_follower("g", FollowerHeartbeat(location="bucket"))
+    assert set(await registry.list_problems()) == {("backup_follower_down", "nas")}
+    await registry.register_follower("successor", HEARTBEAT)
+    assert await registry.list_problems() == {}
+
+
+@run_async
 async def test_combined_records_are_bounded_and_still_pending(registry, monkeypatch):
     monkeypatch.setattr(backups_module, "MAX_PENDING_COUNT", 5)
     await registry.take_backup()

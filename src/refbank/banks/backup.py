@@ -20,11 +20,17 @@ from refbank.protocol.channels import ChannelState, VersionPointer
 from refbank.protocol.copy_waits import HolderNode
 from refbank.protocol.heads import SignedHead
 from refbank.protocol.identity import Ancestor, ClusterIdentity
-from refbank.protocol.ledger import LedgerChunk, PendingRemovals, Removal, Retraction
+from refbank.protocol.ledger import Contribution, LedgerChunk, PendingRemovals, Removal, Retraction
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.part_type_ids import parse_generation
-from refbank.protocol.records import LedgerRecord, list_blob_records, unite_records
+from refbank.protocol.records import (
+    LedgerRecord,
+    StoredDefect,
+    StoredPart,
+    list_blob_records,
+    unite_records,
+)
 from refbank.protocol.removals import list_chunk_removals, unite_removals
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.directories import Directory
@@ -45,11 +51,16 @@ class BackupEntry(msgspec.Struct, frozen=True, kw_only=True):
     # The blob digest of the `stable` whose shards have been copied, unless that is the head.
     copied_stable_digest: str | None = None
     signed_head: SignedHead | None = None  # It proves a rollback to a cluster that lacks it.
+    uploads: tuple[Contribution, ...] = ()  # acknowledged, but perhaps not in its versions
+    missing_blobs: tuple[str, ...] = ()  # of its records and uploads, which no node has supplied
+    orphans: tuple[Contribution, ...] = ()  # during a restore: the uploads on old disks
 
     @property
     def has_decisions(self) -> bool:
-        """Whether it has any besides those that its versions list."""
+        """Whether it has any, or any upload, besides those that its versions list."""
         channel = self.channel
+        if self.uploads or self.orphans:
+            return True
         return bool(self.removals or self.records or channel.policy_order or channel.suspension)
 
     def list_served_digests(self) -> list[str]:
@@ -161,6 +172,12 @@ def open_record_blobs(directory: Directory, part_type: PartType) -> BlobStore:
     return BlobStore((directory / path / "records" / "blobs").cache_listings())
 
 
+def open_upload_blobs(directory: Directory, part_type: PartType) -> BlobStore:
+    """Return the blobs of `BackupEntry.uploads`. A pass deletes those that a version has."""
+    path = _format_part_type_path(part_type.name, part_type.part_type_id)
+    return BlobStore((directory / path / "uploads" / "blobs").cache_listings())
+
+
 def open_local_backup(
     directory: Directory, entry: BackupEntry
 ) -> AbstractContextManager[Directory]:
@@ -263,6 +280,35 @@ def read_all_records(directory: Directory, entry: BackupEntry) -> list[LedgerRec
     """Return the entry's records, with those that its versions list."""
     listed = (chunk.records for chunk in _iterate_chunks(directory, entry))
     return unite_records(itertools.chain(entry.records, *listed))
+
+
+def read_published_uploads(directory: Directory, entry: BackupEntry) -> list[Contribution]:
+    chunks = _iterate_chunks(directory, entry)
+    return [item.contribution for chunk in chunks for item in chunk.entries]
+
+
+def describe_blob_record(record: LedgerRecord) -> str:
+    """The key of a part or a defect is a hash."""
+    if isinstance(value := record.value, StoredPart):
+        return f"part_id={value.part_id!r}"
+    if isinstance(value, StoredDefect):
+        return f"defect_id={value.defect_id!r} of station {value.station_id}"
+    return str(record.key)
+
+
+def describe_missing_blobs(directory: Directory, index: BackupIndex) -> str | None:
+    missing = []
+    for entry in (entry for entry in index.entries if entry.missing_blobs):
+        records = list_blob_records(read_all_records(directory, entry))
+        owners = {record.blob: describe_blob_record(record) for record in records}
+        owners |= {u.blob: f"contribution_id={u.receipt.contribution_id}" for u in entry.uploads}
+        listed = ", ".join(owners.get(digest) or digest for digest in entry.missing_blobs)
+        missing.append(f"{listed} of part_type={entry.part_type.name!r}")
+    message = (
+        "the backup is complete except for patches that no running node has, so start the stopped "
+        f"nodes, or add these again or remove them: {'; '.join(missing)}"
+    )
+    return message if missing else None
 
 
 def verify_record_blobs(directory: Directory, entry: BackupEntry) -> None:

@@ -26,13 +26,14 @@ from refbank.protocol.channel_union import unite_channel_states
 from refbank.protocol.channels import VersionPointer
 from refbank.protocol.credentials import UNLISTED_SUBJECT
 from refbank.protocol.identity import get_cluster_id
-from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Removal
+from refbank.protocol.ledger import PARTIAL_RETRACTION_AUTHOR, Contribution, Removal
 from refbank.protocol.messages import Credential, PartType, Tombstone
 from refbank.protocol.records import LedgerRecord, unite_records
 from refbank.protocol.removals import unite_removals
 from refbank.storage.directories import Directory, delete_partial_files
 
 DECISIONS_FORMAT_VERSION = 1
+FOLLOWER_LOCK_OWNER = "follower"
 _DIRECTORY_NAME = "decisions"
 _ID_FILE_NAME = "follower-id"
 _SUFFIXES = (".decisions", ".copy")
@@ -44,12 +45,16 @@ class DecisionFile(msgspec.Struct, frozen=True, kw_only=True):
     state: SubjectState
     removals: tuple[Removal, ...] = ()  # of `state.part_type`
     records: tuple[LedgerRecord, ...] = ()  # likewise
+    # As in `BackupEntry`.
+    uploads: tuple[Contribution, ...] = ()
+    missing_blobs: tuple[str, ...] = ()
+    orphans: tuple[Contribution, ...] = ()
 
 
 @contextlib.contextmanager
 def lock_for_following(directory: Directory) -> Iterator[str]:
     """Exclude a second follower, and yield an ID that is the same after each restart."""
-    with (own_directory := directory / _DIRECTORY_NAME).hold_lock("follower"):
+    with (own_directory := directory / _DIRECTORY_NAME).hold_lock(FOLLOWER_LOCK_OWNER):
         delete_partial_files(own_directory)
         if (nonce := own_directory.read_checked_file(_ID_FILE_NAME)) is None:
             own_directory.write_checked_file(_ID_FILE_NAME, nonce := secrets.token_bytes(16))
@@ -130,13 +135,25 @@ def _unite_removals(removals: Iterable[Removal]) -> tuple[Removal, ...]:
     return tuple(unite_removals(sorted(removals, key=_get_attribution_rank)))
 
 
+def _unite_uploads(uploads: Iterable[Contribution]) -> tuple[Contribution, ...]:
+    """Two histories may each have acknowledged an upload. The earlier receipt counts."""
+    by_id = dict[str, Contribution]()
+    for item in sorted(uploads, key=lambda u: (u.receipt.acknowledged_at, msgspec.json.encode(u))):
+        by_id.setdefault(item.receipt.contribution_id, item)
+    return tuple(by_id.values())
+
+
 def _unite_entry(entry: BackupEntry, files: Sequence[DecisionFile]) -> BackupEntry:
     removals = chain(entry.removals, *(file.removals for file in files))
+    missing = set(entry.missing_blobs).union(*(file.missing_blobs for file in files))
     head = VersionPointer(entry.version, entry.digest or "")
     return replace(
         entry,
         removals=_unite_removals(removals),
         records=_unite_records(chain(entry.records, *(file.records for file in files))),
+        uploads=_unite_uploads(chain(entry.uploads, *(file.uploads for file in files))),
+        orphans=_unite_uploads(chain(entry.orphans, *(file.orphans for file in files))),
+        missing_blobs=tuple(sorted(missing)),
         channel=unite_channel_states(entry.channel, (f.state.channel for f in files), head),
     )
 

@@ -11,13 +11,13 @@ from typing import Annotated
 
 import typer
 
-from refbank.banks.backup import INDEX_NAME, BackupIndex, lock_backup
+from refbank.banks.backup import INDEX_NAME, BackupIndex, describe_missing_blobs, lock_backup
 from refbank.banks.backup_decisions import has_follower
 from refbank.cli.backup_follower import follow_cluster
 from refbank.cli.backup_pass import BackupPass
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import print_json, print_table
-from refbank.errors import ConflictError, InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.storage.directories import Directory, LocalDirectory
 from refbank.system.files import check_file_owner
 from refbank.system.paths import check_local_path
@@ -102,4 +102,6 @@ def run_backup_command(
             "`refbank restore --undelete`; --prune-deleted frees its space",
             file=sys.stderr,
         )
+    if message := describe_missing_blobs(directory, index):
+        raise UnavailableError(message)
     print_index(index, as_json)

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import KW_ONLY, dataclass
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -24,6 +24,7 @@ from refbank.banks.backup import (
     iterate_permanent_blobs,
     list_entry_blobs,
     open_backup_blobs,
+    open_upload_blobs,
     prune_deleted_entries,
     read_backup_index,
     verify_record_blobs,
@@ -40,7 +41,9 @@ from refbank.banks.packing import (
 from refbank.banks.store import list_stored_shard_blobs, read_manifest
 from refbank.cli.downloads import download_missing_blob
 from refbank.cli.output import create_progress, format_time
-from refbank.client.backup_records import copy_records
+from refbank.client.async_client import AsyncClient
+from refbank.client.backup_blobs import BlobCopier
+from refbank.client.lost_uploads import return_lost_uploads
 from refbank.client.sync_client import Client
 from refbank.errors import (
     ConflictError,
@@ -74,6 +77,12 @@ from refbank.storage.packs import PackIndex, decode_digests, encode_digests
 # A follower reads a part type's whole history only once in this many versions, to pack it.
 _COMPACTION_VERSION_COUNT = 256
 _MAX_SEQUENTIAL_COUNT, _COPY_THREAD_COUNT = 128, 8
+
+
+class _Download(Protocol):
+    """`download_missing_blob` for one part type."""
+
+    def __call__(self, digest: str, *, verify: bool) -> None: ...
 
 
 class _CopiedVersion(NamedTuple):
@@ -177,32 +186,36 @@ def _list_holder_nodes(client: Client) -> tuple[HolderNode, ...] | None:
     return None
 
 
-def _copy_packs(client: Client, blobs: BlobStore, part_type: str, verify: bool) -> None:
+def _copy_packs(
+    client: Client, download: _Download, blobs: BlobStore, part_type: str, verify: bool
+) -> None:
     """The blobs of a pack that cannot be copied are then downloaded singly."""
     for digest in blobs.packs.read_index().names if verify else ():
         blobs.verify(digest)
     missing = select_missing_packs(blobs, client.list_packs(part_type))
     with create_progress() as progress, contextlib.suppress(UnavailableError):
         for digest in progress.track(missing, description=f"packs of {part_type}"):
-            download_missing_blob(client, part_type, blobs, digest)
+            download(digest, verify=True)
             blobs.install_pack(digest)
 
 
 def _copy_version(
-    client: Client, blobs: BlobStore, head: Manifest, verify: bool, base_digest: str | None
+    client: Client,
+    download: _Download,
+    blobs: BlobStore,
+    head: Manifest,
+    verify: bool,
+    base_digest: str | None,
 ) -> _CopiedVersion:
     """With `base_digest`, that version and its ancestors are taken to be complete."""
-
-    def download_blob(digest: str) -> None:
-        download_missing_blob(client, head.part_type, blobs, digest, verify=verify)
-
+    download_blob, repaired_digests = partial(download, verify=verify), set[str]()
     blobs.delete_partial_files()
     # These only make a restore faster, and the cluster keeps them for just a few versions.
     with create_progress() as progress, contextlib.suppress(UnavailableError):
         for digest in progress.track(head.list_recomputable_blobs(), description="shards"):
             download_blob(digest)
     if base_digest is None:
-        _copy_packs(client, blobs, head.part_type, verify)
+        _copy_packs(client, download, blobs, head.part_type, verify)
     with create_progress() as progress:
         while True:
             # With `verify`, `_copy_packs` has checked the packs.
@@ -213,26 +226,35 @@ def _copy_version(
                     download_blob(digest)
                     unpacked.append(digest)
                 return _CopiedVersion(blobs, head, index, unpacked[::-1])
-            except MissingBlobError as error:  # a corrupt local copy, which is now deleted
-                download_blob(error.digest)
+            except MissingBlobError as error:  # The backup's copy is corrupt.
+                if error.digest in repaired_digests:
+                    message = f"blob {error.digest} in {blobs.files} is corrupt after its repair"
+                    raise UnavailableError(message) from None
+                repaired_digests.add(error.digest)
+                download(error.digest, verify=True)
 
 
-def _copy_stable(client: Client, name: str, blobs: BlobStore, digest: str, verify: bool) -> None:
+def _copy_stable(download: _Download, blobs: BlobStore, digest: str, verify: bool) -> None:
     """Like those of the head, these blobs only make a restore faster."""
     with create_progress() as progress, contextlib.suppress(UnavailableError):
-        download_missing_blob(client, name, blobs, digest, verify=verify)
+        download(digest, verify=verify)
         digests = read_manifest(blobs, digest).list_recomputable_blobs()
         for shard_digest in progress.track(digests, description="shards of stable"):
-            download_missing_blob(client, name, blobs, shard_digest, verify=verify)
+            download(shard_digest, verify=verify)
 
 
 def _list_served_blobs(blobs: BlobStore, entry: BackupEntry) -> set[str]:
     return {d for item in entry.list_served_digests() for d in list_stored_shard_blobs(blobs, item)}
 
 
-def _compact_backup(client: Client, copied: _CopiedVersion, entry: BackupEntry) -> None:
+def _compact_backup(
+    download: _Download,
+    report_progress: Callable[[], None],
+    copied: _CopiedVersion,
+    entry: BackupEntry,
+) -> None:
     """Delete the superseded blobs, and pack the permanent ones."""
-    blobs, head, index, unpacked = copied
+    blobs, _, index, unpacked = copied
     others = list(
         set(decode_digests(blobs.list_digests_compactly())).difference(
             unpacked, _list_served_blobs(blobs, entry)
@@ -242,18 +264,28 @@ def _compact_backup(client: Client, copied: _CopiedVersion, entry: BackupEntry) 
     blobs.delete_duplicates(list(itertools.compress(others, is_packed)))
     for digest in itertools.compress(others, ~is_packed):
         blobs.delete(digest)
+        report_progress()
     with contextlib.suppress(InsufficientSpaceError):
         rewrite_damaged_packs(blobs)
         for sizes in plan_packs(blobs, unpacked):
             try:
                 write_pack(blobs, sizes)
-            except MissingBlobError as error:  # a corrupt copy, which is now deleted
-                download_missing_blob(client, head.part_type, blobs, error.digest)
+            except MissingBlobError as error:  # a corrupt copy
+                download(error.digest, verify=True)
+            report_progress()
 
 
 def _delete_superseded_blobs(blobs: BlobStore, stored: BackupEntry, entry: BackupEntry) -> None:
     for digest in _list_served_blobs(blobs, stored) - _list_served_blobs(blobs, entry):
         blobs.delete(digest)
+
+
+def _delete_published_uploads(directory: Directory, blobs: BlobStore, entry: BackupEntry) -> None:
+    """`blobs` are those of the entry's versions."""
+    upload_blobs = open_upload_blobs(directory, entry.part_type)
+    for digest in set(upload_blobs.list_digests()) - {item.blob for item in entry.uploads}:
+        if digest in blobs:
+            upload_blobs.delete(digest)
 
 
 def _map_part_types(
@@ -297,6 +329,7 @@ class BackupPass:
     prunes: bool = False
     follower_id: str | None = None  # A follower skips the versions that the backup has.
     compares_all: bool = True  # False: also skip the removals of the part types without a new one
+    report_progress: Callable[[], None] = lambda: None
 
     def _refuse_lost_decisions(self, description: str) -> ConflictError:
         return ConflictError(
@@ -349,6 +382,38 @@ class BackupPass:
         if lost_record_count:
             raise self._refuse_lost_decisions(f"{lost_record_count} records of {part_type_id=}")
 
+    async def _copy_unversioned(
+        self, client: AsyncClient, entry: BackupEntry, stored: BackupEntry | None
+    ) -> BackupEntry:
+        """Return `entry` with its records and uploads.
+
+        An upload that the cluster has lost, as in a recovery, leaves the backup as its orphan.
+        """
+        part_type = entry.part_type
+        copier = BlobCopier(
+            client,
+            self.directory,
+            part_type,
+            failed_digests=stored.missing_blobs if stored else (),
+            retries_failed=True,
+            verify=self.verify,
+            report_progress=self.report_progress,
+        )
+        records = await copier.copy_records(entry.version)
+        uploads = (await copier.copy_uploads(entry.version)).uploads
+        if stored is not None and stored.uploads:
+            listed = (await client.list_uploads(part_type.name, stored.version)).uploads
+            listed_ids = {item.receipt.contribution_id for item in listed}
+            await return_lost_uploads(
+                client,
+                part_type.name,
+                [item for item in stored.uploads if item.receipt.contribution_id not in listed_ids],
+                lambda: [open_upload_blobs(self.directory, part_type)],
+                as_orphans=True,
+            )
+        missing = tuple(sorted(copier.missing))
+        return replace(entry, records=tuple(records), uploads=tuple(uploads), missing_blobs=missing)
+
     def _copy_part_type(
         self, part_type: PartType, stored: BackupEntry | None, cleanups: list[Callable[[], None]]
     ) -> BackupEntry:
@@ -360,13 +425,9 @@ class BackupPass:
             channel = earlier_channel
         stable = channel.stable
         is_separate = head is not None and stable is not None and stable.blob_digest != head.digest
-        records = self.client.submit_call(
-            lambda client: copy_records(client, self.directory, part_type, version, self.verify)
-        ).result()
         entry = BackupEntry(
             part_type=part_type,
             version=version,
-            records=tuple(records),
             channel=replace(channel, candidate=None, block=None),
             copied_stable_digest=stable.blob_digest if stable and is_separate else None,
             digest=head.digest if head else None,
@@ -375,6 +436,9 @@ class BackupPass:
         )
         if stored is not None and entry.version < stored.version:
             raise UnavailableError(f"part_type={part_type.name!r} changed during the backup; retry")
+        entry = self.client.submit_call(
+            partial(self._copy_unversioned, entry=entry, stored=stored)
+        ).result()
         base_digest = None
         if self.follower_id and stored is not None:
             periods = {item.version // _COMPACTION_VERSION_COUNT for item in (stored, entry)}
@@ -384,11 +448,20 @@ class BackupPass:
         ):
             return entry
         blobs = open_backup_blobs(self.directory, part_type.name, part_type.part_type_id)
-        copied = _copy_version(self.client, blobs, head, self.verify, base_digest)
+        download = partial(
+            download_missing_blob,
+            self.client,
+            part_type.name,
+            blobs,
+            report_progress=self.report_progress,
+        )
+        copied = _copy_version(self.client, download, blobs, head, self.verify, base_digest)
         if digest := entry.copied_stable_digest:
-            _copy_stable(self.client, part_type.name, blobs, digest, self.verify)
+            _copy_stable(download, blobs, digest, self.verify)
+        if stored is not None and stored.uploads:
+            cleanups.append(partial(_delete_published_uploads, self.directory, blobs, entry))
         if stored is None or base_digest is None:
-            cleanups.append(partial(_compact_backup, self.client, copied, entry))
+            cleanups.append(partial(_compact_backup, download, self.report_progress, copied, entry))
         else:
             cleanups.append(partial(_delete_superseded_blobs, blobs, stored, entry))
         return entry
@@ -421,10 +494,12 @@ class BackupPass:
         for key, entry in previous.items():
             digests = format_head_digests(entry.digest, entry.copied_stable_digest)
             is_same = self.follower_id and heads.get(entry.part_type.name) == digests
-            if is_same and not entry.removals and not (entry.records and self.compares_all):
+            is_same = is_same and not (entry.removals or entry.uploads or entry.missing_blobs)
+            if is_same and not (entry.records and self.compares_all):
                 unchanged_ids.add(key)
             else:
                 self._check_entry(entry, part_types.get(entry.part_type.name))
+                self.report_progress()
         if pruned_ids:  # Before the copying, which may need the space.
             pruned = tuple(t for t in tombstones if t.part_type_id in pruned_ids)
             prune_deleted_entries(directory, stored, pruned)
@@ -433,6 +508,7 @@ class BackupPass:
         def copy_unless_current(part_type: PartType) -> BackupEntry:
             key, name = part_type.part_type_id, part_type.name
             entry = previous.get(key)
+            self.report_progress()
             if key in deleted_ids:  # The node's catalog lags.
                 raise UnavailableError(f"part_type={name!r} is being deleted; retry")
             is_plain = name not in unversioned_names and (
@@ -476,6 +552,7 @@ class BackupPass:
             self._confirm_backup(position)
         for cleanup in cleanups:
             cleanup()
+            self.report_progress()
         if self.verify:
             _verify_deleted_entries(directory, index)
         return index

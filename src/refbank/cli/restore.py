@@ -43,7 +43,12 @@ from refbank.cli.backup_pass import (
 from refbank.cli.options import DEFAULT_CONFIG, ConfigOption, JsonOption, open_client
 from refbank.cli.output import format_time
 from refbank.cli.restore_completion import finish_restore
-from refbank.cli.restore_uploads import upload_record_blobs, upload_version
+from refbank.cli.restore_uploads import (
+    PUBLICATION_TIMEOUT_SECONDS,
+    restore_lost_uploads,
+    upload_record_blobs,
+    upload_version,
+)
 from refbank.client.restore import RestoreClient, open_restore_client
 from refbank.client.sync_client import Client
 from refbank.concurrency import run_coroutine
@@ -70,7 +75,6 @@ from refbank.protocol.records import LedgerRecord, has_deletion_record
 from refbank.server.cluster.lost_part_types import format_creation_command
 from refbank.storage.directories import Directory
 
-_PUBLICATION_TIMEOUT_SECONDS = 3600.0
 _POLL_INTERVAL_SECONDS = 0.5
 _REVOKE_REASON = "refbank restore --revoke"
 
@@ -79,12 +83,12 @@ def _wait_until_republished(client: Client, entry: BackupEntry) -> BackupEntry:
     """Return `entry` with the version that the cluster has published after it."""
     if entry.digest is None:
         return entry
-    deadline = time.monotonic() + _PUBLICATION_TIMEOUT_SECONDS
+    deadline = time.monotonic() + PUBLICATION_TIMEOUT_SECONDS
     while (head := client.get_manifest(entry.part_type.name)).version == entry.version:
         if time.monotonic() > deadline:
             raise UnavailableError(
                 f"part_type={head.part_type!r} is restored, but has published no new version "
-                f"within {_PUBLICATION_TIMEOUT_SECONDS:g} seconds; see `refbank status`"
+                f"within {PUBLICATION_TIMEOUT_SECONDS:g} seconds; see `refbank status`"
             )
         time.sleep(_POLL_INTERVAL_SECONDS)
     return replace(entry, version=head.version, digest=head.digest)
@@ -155,6 +159,12 @@ def _select_credentials(
     return [c for c in credentials.values() if c.revoked or keep_credentials]
 
 
+def _count_other_contributions(client: Client, entry: BackupEntry) -> int:
+    """Return how many of the cluster's published contributions are not in `entry.uploads`."""
+    upload_ids = {item.receipt.contribution_id for item in entry.uploads}
+    return len(set(client.list_contribution_ids(entry.part_type.name)) - upload_ids)
+
+
 def _select_loaded_ids(
     client: Client, index: BackupIndex, united: BackupIndex, is_restored: bool
 ) -> set[str]:
@@ -181,7 +191,9 @@ def _select_loaded_ids(
             is_deleted = key in deleted_ids and (is_restored or key != name)
             is_accepted = is_deleted or (is_restored and entry is None)
         elif entry.digest is None:
-            is_accepted = is_restored
+            is_accepted = is_restored or bool(
+                entry.uploads and not _count_other_contributions(client, entry)
+            )
         else:  # Only a restore adds this version and then skips the next number.
             is_accepted = has_version(client, entry) and (
                 is_restored or find_manifest(client, name, entry.version + 1) is None
@@ -218,7 +230,7 @@ class _Restore:
             client.retire_part_type(name, reason=LOST_DELETION_REASON)
             if entry is not None and not self.decisions_only:
                 count = sum(h.contribution_count for h in _read_heads(self.directory, [entry]))
-                if len(client.list_contribution_ids(name)) <= count:
+                if _count_other_contributions(client, entry) <= count:
                     client.delete_part_type(name, part_type_id=key, reason=LOST_DELETION_REASON)
                     return None
         return f"run `refbank part-type delete {name}`, since part_type_id={key!r} was deleted"
@@ -284,6 +296,17 @@ class _Restore:
                 "remove them, or repeat this with an intact backup or --old-data-directory"
             )
 
+    def _restore_uploads(self, entry: BackupEntry) -> None:
+        is_loaded = entry.part_type.part_type_id in self.loaded_ids
+        restore_lost_uploads(
+            self.client,
+            self.directory,
+            entry,
+            self.old_directories,
+            has_chain=is_loaded or has_version(self.client, entry),
+            as_orphans=self.decisions_only,
+        )
+
     def _select_present_entries(self) -> tuple[list[BackupEntry], list[str]]:
         """Return the entries to apply, and a remaining step for each other one with decisions."""
         current_ids = {item.part_type_id for item in self.client.list_part_types(from_quorum=True)}
@@ -320,9 +343,11 @@ class _Restore:
             changed_ids = [await self._apply_entry(restore, entry) for entry in entries]
             for entry, contribution_ids in zip(entries, changed_ids, strict=True):
                 if contribution_ids:
-                    arguments = entry.part_type.name, contribution_ids, _PUBLICATION_TIMEOUT_SECONDS
+                    arguments = entry.part_type.name, contribution_ids, PUBLICATION_TIMEOUT_SECONDS
                     await asyncio.to_thread(client.wait_until_retracted, *arguments)
             await restore.add_records(None, index.records)
+            for entry in entries:
+                await asyncio.to_thread(self._restore_uploads, entry)
             if not self.decisions_only:  # No station resends before this.
                 for public_key in index.receipt_keys:
                     await restore.restore_receipt_key(public_key)
@@ -342,7 +367,8 @@ def _print_loss_warning(directory: Directory, stored: BackupIndex, index: Backup
     print(
         f"warning: the backup lacks the retractions after {date} that were not reported as backed "
         "up. Those that a station, a scoring-only node or --old-data-directory has are repeated; "
-        "repeat any others now, also of contributions that have not been resent.",
+        "repeat any others now, also of contributions that have not been resent. Stations resend "
+        "their later uploads; repeat those of `refbank contribute` and other programs.",
         file=sys.stderr,
     )
 
@@ -421,6 +447,7 @@ def run_restore_command(
         index = replace(index, entries=tuple(entries))
         if not decisions_only:
             published = tuple(_wait_until_republished(client, entry) for entry in entries)
+            published = tuple(replace(entry, orphans=()) for entry in published)
             print_index(replace(index, entries=published), as_json)
             _print_loss_warning(directory, stored, index)
         steps += finish_restore(client, settings, directory, index, decisions_only=decisions_only)

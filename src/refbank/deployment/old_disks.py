@@ -19,7 +19,7 @@ from refbank.protocol.backups import SubjectState
 from refbank.protocol.channels import NO_VERSION, ChannelState, Suspension
 from refbank.protocol.credentials import create_unlisted_credential
 from refbank.protocol.identity import classify_cluster, get_cluster_id
-from refbank.protocol.ledger import Removal
+from refbank.protocol.ledger import Contribution, Removal
 from refbank.protocol.messages import PartType
 from refbank.protocol.records import LedgerRecord, has_deletion_record
 from refbank.protocol.removals import list_chunk_removals, unite_removals
@@ -44,17 +44,20 @@ class _Ledger:
     is_found: bool = False
 
 
-def find_old_blob(
-    data_directories: Iterable[Path], part_type: PartType, digest: str
-) -> BlobStore | None:
-    """Return the store of the first old directory that has this blob of `part_type`."""
+def open_old_blobs(data_directories: Iterable[Path], part_type: PartType) -> Iterator[BlobStore]:
     for path in data_directories:
         if (directory := path / PART_TYPES_DIRECTORY_NAME / part_type.part_type_id).is_dir():
             blobs = PartTypeStore(directory).blobs
             blobs.keeps_corrupt_files = True
-            if not blobs.find_missing([digest]):
-                return blobs
-    return None
+            yield blobs
+
+
+def find_old_blob(
+    data_directories: Iterable[Path], part_type: PartType, digest: str
+) -> BlobStore | None:
+    """Return the store of the first old directory that has this blob of `part_type`."""
+    stores = open_old_blobs(data_directories, part_type)
+    return next((blobs for blobs in stores if not blobs.find_missing([digest])), None)
 
 
 def _exclude_parts(removals: Sequence[Removal], stored: Sequence[Removal]) -> tuple[Removal, ...]:
@@ -123,7 +126,7 @@ class _OldDisk:
         return digests
 
     def read_ledger(self, entry: BackupEntry, ledger: _Ledger) -> None:
-        """Add the removals and records that `entry` may lack to `ledger`."""
+        """Add the entries that `entry` may lack to `ledger`."""
         part_type = entry.part_type
         if update := self.catalog.create_update((0, 0)):
             ledger.entries += decode_side_tables(update.records, part_type.name)
@@ -140,6 +143,7 @@ class _OldDisk:
                 ledger.unread_versions.update([version] * has_ledger)
                 continue
             ledger.entries += [*list_chunk_removals(chunk), *chunk.records]
+            ledger.entries += (item.contribution for item in chunk.entries)
             ledger.read_versions.add(version)
         ledger.entries += EntryCopies(directory).list_entries()
 
@@ -212,7 +216,8 @@ class OldDisks:
             or find_old_blob(self._data_directories, entry.part_type, record.blob)
         )
         removals = _exclude_parts(unite_removals(select_removals(ledger.entries)), entry.removals)
-        yield self._create_file(state, removals, records)
+        uploads = tuple(item for item in ledger.entries if isinstance(item, Contribution))
+        yield replace(self._create_file(state, removals, records), orphans=uploads)
 
     def read_decision_files(self) -> Iterator[DecisionFile]:
         index = self._index

@@ -2,14 +2,31 @@
 
 from __future__ import annotations
 
+from typing import Literal
+
 import msgspec
 
 from refbank.protocol.channels import ChannelState
+from refbank.protocol.ledger import Contribution
 from refbank.protocol.messages import Credential, PartType, Text, Tombstone
 from refbank.protocol.records import LedgerRecord
 
 BACKUP_WAIT_SECONDS = 4.0  # the longest that the reply to a decision waits for a follower
 DATA_KIND = "data"  # of a record that a follower copies like a decision, but that the status omits
+_UPLOADS_SUFFIX = ":uploads"  # No name contains a colon.
+
+# Of a lost upload that has been returned to the cluster. A removed one needs no orphan.
+UploadState = Literal["acknowledged", "orphan", "removed"]
+
+
+def format_uploads_subject(part_type: str) -> str:
+    """Uploads have a subject of their own, so that no decision waits for their download."""
+    return part_type + _UPLOADS_SUFFIX
+
+
+def parse_uploads_subject(subject: str) -> str | None:
+    """Return the part type, or None for the subject of decisions."""
+    return subject.removesuffix(_UPLOADS_SUFFIX) if subject.endswith(_UPLOADS_SUFFIX) else None
 
 
 class Decision(msgspec.Struct, frozen=True, kw_only=True):
@@ -39,6 +56,15 @@ class BackupChanges(msgspec.Struct, frozen=True, kw_only=True):
     catalog_revision: int  # changes with each version, part type and audit record
     subjects: tuple[str, ...]  # of the decisions that the follower lacks
     cluster_time: float | None = None  # None from release 0.6.0
+    upload_subjects: tuple[str, ...] = ()  # likewise of uploads; see `format_uploads_subject`
+
+
+class UploadList(msgspec.Struct, frozen=True, kw_only=True):
+    """One page of acknowledged uploads. The last one includes the unpublished ones."""
+
+    uploads: list[Contribution]
+    version: int  # the last one that the page covers
+    has_next_page: bool = False
 
 
 class SubjectState(msgspec.Struct, frozen=True, kw_only=True):

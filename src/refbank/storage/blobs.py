@@ -293,9 +293,9 @@ class BlobStore:
         if found_digest != digest:
             if self.keeps_corrupt_files:
                 raise CorruptBlobError(digest)
-            if file.pack_name is None:
-                self.delete(digest)
-            else:
+            if file.pack_name is not None:
                 self.packs.mark_damaged(file.pack_name)
+            elif self._prefix is not None:  # On S3, perhaps only the response was corrupt.
+                self.delete(digest)
             self._corrupt_digests.append(digest)
             raise CorruptBlobError(digest)

@@ -15,6 +15,14 @@ from refbank.storage.blob_files import BlobFile
 from refbank.system import files
 
 
+class LockLostError(ConflictError):
+    """Another process has written, or has begun to read, under a lock that this one had held."""
+
+    def __init__(self, message: str, owner: str) -> None:
+        super().__init__(message)
+        self.owner = owner  # the argument of `hold_lock`
+
+
 class PendingFile(Protocol):
     """A file that no reader sees before `commit`. Always call `discard`."""
 
@@ -72,7 +80,7 @@ class Directory(Protocol):
         """Raises ConflictError, which names `owner`. A shared lock needs no write access."""
 
     def is_locked(self) -> bool:
-        """Return whether the exclusive lock is held."""
+        """Return whether the exclusive lock is held, or on S3 has not been released."""
 
     def open_local_copy(self, subdirectory: str) -> AbstractContextManager[Directory]:
         """Return a directory on a file system that has at least the same `subdirectory`."""

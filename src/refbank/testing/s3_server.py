@@ -19,6 +19,7 @@ class S3Server:
 
     def __init__(self, directory: Path) -> None:
         self._directory, self._ports = directory, PortReservations()
+        self.data_directory = directory / "data"
         self._address = f"127.0.0.1:{self._ports.choose_port()}"
         self._process: subprocess.Popen[bytes] | None = None
         self.environment = {
@@ -43,7 +44,7 @@ class S3Server:
 
     def start_server(self) -> None:
         command = ["minio", "server", "--quiet", "--address", self._address]
-        command += ["--certs-dir", str(self._directory / "certs"), str(self._directory / "data")]
+        command += ["--certs-dir", str(self._directory / "certs"), str(self.data_directory)]
         environment = {
             "HOME": str(self._directory),
             "PATH": os.environ["PATH"],

@@ -2,6 +2,10 @@
 
 from __future__ import annotations
 
+from typing import cast
+
+import msgspec
+
 from refbank.client.calls.base import BaseCalls
 from refbank.protocol.backups import (
     BackupChanges,
@@ -10,10 +14,15 @@ from refbank.protocol.backups import (
     FollowerHeartbeat,
     StorePosition,
     SubjectState,
+    UploadList,
+    UploadState,
 )
 from refbank.protocol.connection import DEFAULT_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.ledger import Contribution
 from refbank.protocol.limits import validate_name
+
+_RESTORE_TIMEOUT_SECONDS = 3600.0  # The restored bank is published first.
 
 
 def _format_follower_path(follower_id: str) -> str:
@@ -54,6 +63,35 @@ class BackupCalls(BaseCalls):
     ) -> SubjectState:
         path = f"/v1/backup/subjects/{validate_name(subject, 'subject')}"
         return await self._request("GET", path, SubjectState, timeout_seconds)
+
+    async def list_uploads(
+        self, part_type: str, after_version: int = 0, *, timeout_seconds: float = TIMEOUT
+    ) -> UploadList:
+        """Return the acknowledged uploads that `after_version` lacks, from a quorum."""
+        path, uploads = format_path(part_type, "backup", "uploads"), list[Contribution]()
+        while True:
+            query = {"after_version": after_version}
+            page = await self._request("GET", path, UploadList, timeout_seconds, query=query)
+            uploads, after_version = uploads + page.uploads, page.version
+            if not page.has_next_page:
+                return UploadList(uploads=uploads, version=page.version)
+
+    async def restore_upload(
+        self,
+        part_type: str,
+        upload: Contribution,
+        blob: bytes | memoryview,
+        *,
+        as_orphan: bool,
+        timeout_seconds: float = _RESTORE_TIMEOUT_SECONDS,
+    ) -> UploadState:
+        """Put a lost upload back into the ledger. With an empty `blob`, it becomes an orphan."""
+        path, entry = format_path(part_type, "restore", "uploads"), msgspec.json.encode(upload)
+        query = {"entry_bytes": len(entry), "as_orphan": int(as_orphan)}
+        state = await self._request(
+            "POST", path, str, timeout_seconds, chunks=[entry, blob], query=query
+        )
+        return cast(UploadState, state)
 
     async def register_follower(
         self, follower_id: str, heartbeat: FollowerHeartbeat, *, timeout_seconds: float = TIMEOUT

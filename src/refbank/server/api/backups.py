@@ -9,18 +9,21 @@ from typing import Any, cast
 import msgspec
 from aiohttp import web
 
-from refbank.errors import InvalidInputError
+from refbank.banks.store import read_ledger_chunk
+from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.backups import (
     BackupConfirmation,
     BackupStatus,
     FollowerHeartbeat,
     SubjectState,
+    UploadList,
     format_head_digests,
 )
 from refbank.protocol.call_options import Extension
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.limits import validate_name
-from refbank.server.api.requests import create_json_response, read_message
+from refbank.protocol.removals import RemovalListQuery
+from refbank.server.api.requests import create_json_response, parse_parameters, read_message
 from refbank.server.api.routes import ADMINISTRATORS, EVERYONE, PART_TYPE, Endpoint
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import decode_credentials
@@ -31,12 +34,16 @@ from refbank.server.cluster.audit_records import (
 )
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
+    FEATURE_LEVEL_0_7,
     decode_channel_state,
+    decode_head,
     decode_part_type,
     decode_tombstones,
 )
+from refbank.server.ingest.ledger import Ledger
 from refbank.server.node import Node
 
+_PAGE_VERSION_COUNT = 64
 # Their replies have the field `is_backed_up`; see protocol/decision_replies.py.
 DECISION_CALLS = {
     ("PUT", PART_TYPE + "/contributions/{contribution_id}/retraction"),
@@ -103,6 +110,9 @@ class BackupApi:
         ]
         return [
             Endpoint("GET", PART_TYPE + "/backup", self.wait_until_backed_up, EVERYONE, "storage"),
+            Endpoint(
+                "GET", PART_TYPE + "/backup/uploads", self.list_uploads, ADMINISTRATORS, "group"
+            ),
             *(Endpoint(*call, ADMINISTRATORS, "storage") for call in calls),
         ]
 
@@ -160,6 +170,26 @@ class BackupApi:
                 records=tuple(decode_audit_records(records)),
             )
         )
+
+    async def list_uploads(self, request: web.Request) -> web.Response:
+        if not await self._node.feature_level.has_level(FEATURE_LEVEL_0_7):
+            raise NotFoundError("a backup copies uploads once every node has release 0.7.0")
+        after_version = parse_parameters(request.query, RemovalListQuery).after_version
+        archive = await self._node.archives.open_archive(request.match_info["part_type"])
+        snapshot = await Ledger(archive).read_ledger([keys.format_entry_prefix(archive.name)])
+        head, store = decode_head(snapshot.records, archive.name), archive.store
+
+        def create_page() -> UploadList:
+            version = head.version if head else 0
+            versions = store.history.list_versions(after_version, version)
+            page = versions[:_PAGE_VERSION_COUNT]
+            chunks = (read_ledger_chunk(store.blobs, item.ledger) for item in page)
+            uploads = [entry.contribution for chunk in chunks for entry in chunk.entries]
+            if page != versions:
+                return UploadList(uploads=uploads, version=page[-1].version, has_next_page=True)
+            return UploadList(uploads=[*uploads, *snapshot.tail.contributions], version=version)
+
+        return create_json_response(await archive.fetcher.read_locally(create_page))
 
     async def register_follower(self, request: web.Request) -> web.Response:
         heartbeat = await read_message(request, FollowerHeartbeat)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import itertools
 import time
+from typing import Annotated
 
 import msgspec
 from aiohttp import web
@@ -12,7 +13,14 @@ from aiohttp import web
 from refbank.errors import ConflictError, InvalidInputError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.identity import Ancestor, add_ancestors, encode_identity
-from refbank.protocol.limits import UPLOAD_PAGE_BYTES, validate_digest, validate_name
+from refbank.protocol.ledger import Contribution
+from refbank.protocol.limits import (
+    MAX_CONTRIBUTION_ROW_COUNT,
+    MAX_JSON_BYTES,
+    UPLOAD_PAGE_BYTES,
+    validate_digest,
+    validate_name,
+)
 from refbank.protocol.messages import Credential
 from refbank.protocol.scores import Version
 from refbank.server.api.audit import read_attribution
@@ -23,6 +31,7 @@ from refbank.server.api.requests import (
     read_message,
 )
 from refbank.server.api.routes import ADMINISTRATORS, PART_TYPE, Endpoint
+from refbank.server.api.uploads import MAX_UPLOAD_BYTES
 from refbank.server.archive.archive import Archive
 from refbank.server.channels import restored_channels
 from refbank.server.channels.suspensions import begin_epoch
@@ -41,6 +50,8 @@ from refbank.server.node import Node
 _REPLICATION_BATCH_SIZE = 2000
 # Each response header lists the ancestors, and HTTP clients limit a header to 8 KB.
 _MAX_ANCESTOR_COUNT = 32
+# A stored row has a checksum.
+_MAX_LOST_UPLOAD_BYTES = MAX_JSON_BYTES + MAX_UPLOAD_BYTES + 8 * MAX_CONTRIBUTION_ROW_COUNT
 
 
 class NumberingQuery(msgspec.Struct, frozen=True):
@@ -49,6 +60,11 @@ class NumberingQuery(msgspec.Struct, frozen=True):
 
 class AncestorsQuery(msgspec.Struct, frozen=True):
     has_later_decisions: bool = False  # The restore has had another source than the backup.
+
+
+class LostUploadQuery(msgspec.Struct, frozen=True):
+    entry_bytes: Annotated[int, msgspec.Meta(ge=1)]  # of the Contribution that precedes its blob
+    as_orphan: bool = False
 
 
 async def _read_digests(request: web.Request) -> list[str]:
@@ -71,6 +87,14 @@ class RestoreApi:
             Endpoint("PUT", path + "/packs/{digest}", self.restore_pack, roles, "group"),
             Endpoint("PUT", path + "/head/{digest}", self.restore_head, roles, "group"),
             Endpoint("PUT", path + "/channel", self.unite_channel, roles, "group"),
+            Endpoint(
+                "POST",
+                path + "/uploads",
+                self.restore_upload,
+                roles,
+                "group",
+                _MAX_LOST_UPLOAD_BYTES,
+            ),
         ]
 
     async def begin_restore(self, request: web.Request) -> web.Response:
@@ -247,6 +271,19 @@ class RestoreApi:
         if name in self._node.catalog.channels:
             await self._node.channels.release_stable(archive)
         return create_json_response(manifest.version)
+
+    async def restore_upload(self, request: web.Request) -> web.Response:
+        node, query = self._node, parse_parameters(request.query, LostUploadQuery)
+        archive = await node.archives.open_archive(request.match_info["part_type"])
+        body = memoryview(await read_body(request, _MAX_LOST_UPLOAD_BYTES))
+        try:
+            entry = msgspec.json.decode(body[: query.entry_bytes], type=Contribution)
+        except msgspec.DecodeError as error:
+            raise InvalidInputError(f"the body starts with no contribution: {error}") from None
+        state = await node.orphans.adopt_upload(
+            archive, node.create_ingest(archive), entry, body[query.entry_bytes :], query.as_orphan
+        )
+        return create_json_response(state)
 
     async def unite_channel(self, request: web.Request) -> web.Response:
         state = await read_message(request, ChannelState)

@@ -28,12 +28,18 @@ from refbank.protocol.backups import (
     Decision,
     FollowerHeartbeat,
     StorePosition,
+    format_uploads_subject,
+    parse_uploads_subject,
 )
 from refbank.protocol.messages import Problem
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_epoch
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.pending_decisions import PendingRecord, format_pending_key
+from refbank.server.cluster.pending_decisions import (
+    PendingRecord,
+    encode_pending_decision,
+    format_pending_key,
+)
 from refbank.storage.metadata import Record, TransactionResult
 
 MAINTENANCE_INTERVAL_SECONDS = 5.0
@@ -68,8 +74,14 @@ class BackupState(msgspec.Struct, frozen=True, kw_only=True):
     def list_registered_ids(self) -> set[str]:
         return {key for key, follower in self.followers.items() if not follower.is_down}
 
-    def omit_down_followers(self) -> BackupState:
-        return replace(self, followers={k: self.followers[k] for k in self.list_registered_ids()})
+    def omit_down_followers(self, location: str | None = None) -> BackupState:
+        """With `location`, omit only those of that backup."""
+        followers = {
+            key: follower
+            for key, follower in self.followers.items()
+            if not follower.is_down or location not in (None, follower.heartbeat.location)
+        }
+        return replace(self, followers=followers)
 
 
 def decode_backup_state(records: Mapping[str, Record]) -> BackupState:
@@ -87,6 +99,24 @@ def encode_recovered_state(records: Mapping[str, Record]) -> dict[str, bytes]:
         return {}
     state = replace(state, has_backup=False, is_restored=True, has_unlisted_decisions=True)
     return {keys.BACKUP_STATE: msgspec.json.encode(state)}
+
+
+def encode_pending_upload(records: Mapping[str, Record], part_type: str) -> dict[str, bytes]:
+    """Return the put by which an acknowledgement tells the followers, if `records` has any.
+
+    A part type has one such record with one value, so concurrent uploads share a transaction.
+    """
+    if not decode_backup_state(records).list_registered_ids():
+        return {}
+    decision = Decision(
+        kind=DATA_KIND,
+        subject=format_uploads_subject(part_type),
+        decision_id="uploads",
+        description="uploads",
+        author="",
+        created_at=0.0,
+    )
+    return encode_pending_decision(decision)
 
 
 def decode_pending_records(records: Mapping[str, Record]) -> dict[str, PendingRecord]:
@@ -210,7 +240,7 @@ class Backups:
         def add_follower(state: BackupState, epoch: int) -> BackupState:
             known = state.followers.get(follower_id)
             if known is None or known.is_down or known.epoch != epoch:
-                state = state.omit_down_followers()
+                state = state.omit_down_followers(heartbeat.location)
                 known = Follower(
                     heartbeat=heartbeat,
                     heartbeat_count=0,
@@ -225,27 +255,29 @@ class Backups:
         return (await self._update_state(add_follower)).followers[follower_id].registration_id
 
     async def unregister_follower(self, follower_id: str) -> None:
-        """One whose last heartbeat had an error stays listed as down."""
+        """It stays listed as down until it returns, or a single run has completed a backup."""
 
-        def remove_follower(state: BackupState, _: int) -> BackupState:
-            followers = dict(state.followers)
-            if (follower := followers.pop(follower_id, None)) and follower.heartbeat.error:
-                followers[follower_id] = replace(follower, is_down=True)
+        def mark_down(state: BackupState, _: int) -> BackupState:
+            followers = {
+                key: replace(follower, is_down=True) if key == follower_id else follower
+                for key, follower in state.followers.items()
+            }
             return replace(state, followers=followers)
 
-        await self._update_state(remove_follower)
+        await self._update_state(mark_down)
 
     async def read_changes(self, follower_id: str) -> BackupChanges:
         reads = [*_POSITION_KEYS, *_CHANGE_KEYS, keys.PENDING_DECISIONS]
         snapshot = await self._coordinator.transact(reads=reads)
         pending = decode_pending_records(snapshot.records).values()
+        subjects = {r.decision.subject for r in pending if follower_id not in r.backup_ids}
+        upload_subjects = set(filter(parse_uploads_subject, subjects))
         return BackupChanges(
             position=_decode_store_position(snapshot),
             cluster_time=get_cluster_time(),
             catalog_revision=max(map(snapshot.get_revision, _CHANGE_KEYS)),
-            subjects=tuple(
-                {r.decision.subject for r in pending if follower_id not in r.backup_ids}
-            ),
+            subjects=tuple(subjects - upload_subjects),
+            upload_subjects=tuple(upload_subjects),
         )
 
     async def _write_records(

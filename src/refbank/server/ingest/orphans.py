@@ -6,15 +6,25 @@ import asyncio
 import contextlib
 import itertools
 import logging
-from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
+import sys
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
 
 from refbank.banks.contributions import read_contribution
 from refbank.banks.origins import read_origins
-from refbank.errors import ConflictError, InvalidInputError, NotFoundError, RefbankError
-from refbank.protocol.ledger import Contribution, Removal
+from refbank.errors import (
+    ConflictError,
+    InvalidInputError,
+    NotFoundError,
+    OverloadedError,
+    RefbankError,
+)
+from refbank.protocol.backups import UploadState
+from refbank.protocol.ledger import Contribution, Removal, compute_contribution_id
+from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import Member, Problem
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.part_type_ids import get_part_type_name
@@ -28,12 +38,14 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.ingest import Ingest, list_upload_keys
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger.ingest_decision import Upload
+from refbank.server.ledger.snapshot import list_removal_keys
 from refbank.server.ledger.tail import Entry, get_contribution_id, select_removals
 from refbank.storage.blobs import MissingBlobError
 
 ORPHANS_PATH = "/internal/orphans"
 ORPHAN_BLOB_PATH = ORPHANS_PATH + "/{part_type_id}/blobs/{digest}"
 SEARCH_INTERVAL_SECONDS = 10.0
+_LISTED_STATION_COUNT = 20  # in a problem's message
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +91,15 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
             x.contribution.receipt.acknowledged_at if x.contribution else 0,
         ),
     )
+
+
+def describe_stations(uploads: Iterable[Contribution]) -> str:
+    """Return how many of `uploads` each station has."""
+    counts = sorted(Counter(item.receipt.station_id for item in uploads).items())
+    listed = [f"{count} of station {key}" for key, count in counts[:_LISTED_STATION_COUNT]]
+    if other_count := len(counts) - len(listed):
+        listed.append(f"those of {other_count} more stations")
+    return ", ".join(listed)
 
 
 async def _read_upload(archive: Archive, contribution: Contribution) -> Upload:
@@ -127,9 +148,11 @@ class Orphans:
 
     def list_problems(self) -> Iterator[Problem]:
         for name, orphans in self._get_known_orphans().items():
+            stations = describe_stations(e for e in orphans if isinstance(e, Contribution))
             message = (
                 f"{self._peers.member.node_id} keeps {len(orphans)} acknowledged "
-                f"contributions or retractions that part_type={name!r} has lost; run "
+                f"contributions or retractions that part_type={name!r} has lost"
+                f"{stations and f' ({stations})'}; run "
                 "`refbank orphans list`, then `restore` or `discard`"
             )
             yield Problem("orphaned_data", name, message)
@@ -246,6 +269,53 @@ class Orphans:
                 + "; ".join(list(failures.values())[:10])
             )
         return [item.create_message() for item in orphans]
+
+    async def adopt_upload(
+        self,
+        archive: Archive,
+        ingest: Ingest,
+        entry: Contribution,
+        content: memoryview,
+        as_orphan: bool,
+    ) -> UploadState:
+        """Take a lost upload from a backup or an old disk. `content` is its blob, or empty."""
+        name, receipt, key = archive.name, entry.receipt, entry.receipt.contribution_id
+        if key != compute_contribution_id(name, receipt.station_id, receipt.digest):
+            raise InvalidInputError(f"contribution_id={key!r} is not one of part_type={name!r}")
+        validate_digest(entry.blob)
+        snapshot = await ingest.read_ledger(
+            [keys.format_contribution_key(name, key), *list_removal_keys(name)]
+        )
+        if await archive.fetcher.read_locally(snapshot.count_rows, [key]):
+            return "acknowledged"
+        removals = await archive.fetcher.read_locally(snapshot.find_removals, [key])
+        if as_orphan and any(item.kind != "withdrawal" for item in removals):
+            return "removed"
+        if not as_orphan and self._catalog.awaits_first_version(name):
+            raise OverloadedError(f"part_type={name!r} first publishes its restored bank")
+        if content:
+            await archive.collector.protect_blobs([entry.blob], archive.version)
+            digest = await asyncio.to_thread(archive.store.blobs.write, [content])
+            if digest != entry.blob:
+                raise InvalidInputError(f"the blob has the digest {digest}; expected {entry.blob}")
+        if content and not as_orphan:
+            item = OrphanEntries(name, key, entry, node_ids={self._peers.member.node_id})
+            try:
+                await self._fetch_contribution(archive, item, entry)
+                await _append_contribution(archive, ingest, entry)
+                return "acknowledged"
+            except (ConflictError, InvalidInputError) as error:
+                logger.warning("cannot restore contribution_id=%s: %s", key, error)
+        copies = archive.copies
+        if content:
+            await archive.replicate_entries([entry])
+        await asyncio.to_thread(copies.write_entries, [entry])
+        # Whatever its epoch, a later recovery must leave the decision to the operator.
+        await asyncio.to_thread(
+            lambda: copies.update_undecided([*copies.read_undecided(), entry], sys.maxsize)
+        )
+        await archive.reconcile_copies()
+        return "orphan"
 
     async def _copy_from_holders(self, archive: Archive, item: OrphanEntries, digest: str) -> None:
         """Store the blob if one of `item.node_ids` has it. Otherwise raise any transfer error."""

@@ -27,7 +27,7 @@ from typing import Any
 
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.storage.blob_files import BlobFile
-from refbank.storage.directories import Directory, LocalDirectory, PendingFile
+from refbank.storage.directories import Directory, LocalDirectory, LockLostError, PendingFile
 from refbank.storage.s3.bucket import CONNECTION_COUNT, Bucket, ObjectSummary, PreconditionError
 from refbank.storage.s3.leases import WriterLease, has_writer, hold_reader_lease
 from refbank.system.files import add_checksum, remove_checksum
@@ -49,7 +49,7 @@ class _Session:
         def read_block(key: str, etag: str, block_index: int) -> bytes:
             return bucket.read_range(key, block_index * _BLOCK_BYTES, _BLOCK_BYTES)
 
-        self.read_block = read_block
+        self.read_block = read_block  # A repaired object keeps its ETag, so each write clears it.
 
     def check_leases(self) -> None:
         for lease in self.leases.copy():
@@ -127,6 +127,7 @@ class S3Directory:
         self._caches_listings, self._listing_lock = caches_listings, threading.Lock()
         self._listing: dict[str, ObjectSummary] | None = None
         self._fenced_etags: dict[str, str] | None = None  # while the exclusive lock is held
+        self._lock_owner = ""
 
     @classmethod
     def open_url(cls, url: str) -> S3Directory:
@@ -140,8 +141,8 @@ class S3Directory:
                 "AWS_ENDPOINT_URL and the credentials in AWS_ACCESS_KEY_ID and "
                 "AWS_SECRET_ACCESS_KEY"
             )
-        bucket, prefix = Bucket(match[1]), prefix and f"{prefix}/"
-        bucket.check_access(prefix)
+        prefix = prefix and f"{prefix}/"
+        (bucket := Bucket(match[1], prefix)).check_access()
         return cls(_Session(bucket), prefix)
 
     def __str__(self) -> str:
@@ -175,6 +176,7 @@ class S3Directory:
         return summary
 
     def _record_file(self, name: str, summary: ObjectSummary) -> None:
+        self._session.read_block.cache_clear()
         if self._caches_listings:
             self._list_objects()[name] = summary
 
@@ -213,7 +215,8 @@ class S3Directory:
             else:
                 etag = etags[name] = self._bucket.replace_object(key, data, etags.get(name))
         except PreconditionError:
-            raise ConflictError(f"another writer has changed {self}/{name}; retry") from None
+            message = f"another writer has changed {self}/{name}; retry"
+            raise LockLostError(message, self._lock_owner) from None
         self._record_file(name, ObjectSummary(len(data), etag))
 
     def move_file(self, name: str, target: Directory, target_name: str) -> None:
@@ -240,8 +243,9 @@ class S3Directory:
             with hold_reader_lease(self._bucket, self._prefix, conflict):
                 yield
             return
-        with (lease := WriterLease(self._bucket, self._prefix, conflict)).hold_lease():
-            listing = self._bucket.list_objects(self._prefix)
+        lease = WriterLease(self._bucket, self._prefix, LockLostError(str(conflict), owner))
+        with lease.hold_lease():
+            listing, self._lock_owner = self._bucket.list_objects(self._prefix), owner
             self._fenced_etags = {name: summary.etag for name, summary in listing.items()}
             self._session.leases.append(lease)
             try:

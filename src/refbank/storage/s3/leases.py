@@ -1,8 +1,8 @@
 """Locks in a bucket. Nothing tells S3 that a process has died, so each lock is a lease.
 
-Its holder rewrites an object every few seconds, and an object that stays unchanged expires. No
-client's clock is compared with another's. A holder can be paused between its check of the lease and
-a request, so `S3Directory` also fences the writes that could do harm.
+Its holder rewrites an object every few seconds, and it expires once an observer has seen it
+unchanged for long enough. So no clocks are compared. A holder can be paused between its check of
+the lease and a request, so `S3Directory` also fences the writes that could do harm.
 """
 
 from __future__ import annotations
@@ -11,7 +11,7 @@ import contextlib
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from refbank.errors import ConflictError
 from refbank.storage.s3.bucket import Bucket, ObjectContent, PreconditionError, S3Error
@@ -23,23 +23,25 @@ _POLL_INTERVAL_SECONDS = 0.25
 _WRITER_NAME, _READERS_PREFIX = "lease", "reader-leases/"
 
 
-def _is_live(stored: ObjectContent | None) -> bool:
+def _is_held(stored: ObjectContent | None) -> bool:
     """A released lease is empty, since not every server can delete conditionally."""
-    return stored is not None and bool(stored.content) and stored.age_seconds < EXPIRY_SECONDS
+    return stored is not None and bool(stored.content)
 
 
-def _wait_until_ended(bucket: Bucket, key: str, conflict: ConflictError) -> str | None:
-    """Return the ETag of the released or expired lease. Raise `conflict` if it is renewed."""
-    first = stored = bucket.read_object(key, is_quick=True)
-    deadline = time.monotonic() + EXPIRY_SECONDS
-    while first and stored and _is_live(stored):
-        if stored.etag != first.etag:
-            raise conflict
-        if time.monotonic() > deadline:
-            break
+def _wait_until_ended(
+    bucket: Bucket, keys: Iterable[str], conflict: ConflictError
+) -> dict[str, str]:
+    """Return the ETags of the released or expired leases. Raise `conflict` if one is renewed."""
+    leases = {key: bucket.read_object(key, is_quick=True) for key in keys}
+    deadline, is_expired = time.monotonic() + EXPIRY_SECONDS, False
+    while not is_expired and (held := {k: v for k, v in leases.items() if _is_held(v)}):
         time.sleep(_POLL_INTERVAL_SECONDS)
-        stored = bucket.read_object(key, is_quick=True)
-    return stored.etag if stored else None
+        is_expired = time.monotonic() > deadline
+        for key, first in held.items():
+            leases[key] = stored = bucket.read_object(key, is_quick=True)
+            if _is_held(stored) and stored != first:
+                raise conflict
+    return {key: stored.etag for key, stored in leases.items() if stored}
 
 
 @contextlib.contextmanager
@@ -59,17 +61,18 @@ def _renew_periodically(renew_lease: Callable[[], object]) -> Iterator[None]:
 
 
 def has_writer(bucket: Bucket, prefix: str) -> bool:
-    return _is_live(bucket.read_object(prefix + _WRITER_NAME, is_quick=True))
+    return _is_held(bucket.read_object(prefix + _WRITER_NAME, is_quick=True))
 
 
 class WriterLease:
-    """Thread-safe. It outlasts any outage during which nobody else takes it."""
+    """Thread-safe. It outlasts any outage during which no other writer or reader begins."""
 
     def __init__(self, bucket: Bucket, prefix: str, conflict: ConflictError) -> None:
         self._bucket, self._prefix, self._conflict = bucket, prefix, conflict
         self._key, self._holder_id = prefix + _WRITER_NAME, secrets.token_hex(16).encode()
         self._etag: str | None = None
         self._valid_until, self._lock = 0.0, threading.Lock()
+        self._excludes_readers = False  # It has waited for those that were there.
 
     def _create_content(self) -> bytes:
         return self._holder_id + b" " + secrets.token_hex(8).encode()  # for a new ETag
@@ -89,6 +92,9 @@ class WriterLease:
         with self._lock:
             started_at = time.monotonic()
             self._write_lease(self._create_content())
+            has_lapsed = self._excludes_readers and time.monotonic() >= self._valid_until
+            if has_lapsed and self._bucket.list_objects(self._prefix + _READERS_PREFIX):
+                raise self._conflict  # That reader may have seen this lease expire.
             self._valid_until = started_at + _VALIDITY_SECONDS
 
     def _release_lease(self) -> None:
@@ -114,16 +120,17 @@ class WriterLease:
     @contextlib.contextmanager
     def hold_lease(self) -> Iterator[None]:
         bucket, readers_prefix = self._bucket, self._prefix + _READERS_PREFIX
-        self._etag = _wait_until_ended(bucket, self._key, self._conflict)
+        self._etag = _wait_until_ended(bucket, [self._key], self._conflict).get(self._key)
         self._renew_lease()
         with contextlib.ExitStack() as stack:
             stack.callback(self._release_lease)
             self._check_conditional_writes()
             stack.enter_context(_renew_periodically(self._renew_lease))
             # Each side writes its own lease before it reads the other's, so one sees the other.
-            for name in bucket.list_objects(readers_prefix):
-                _wait_until_ended(bucket, readers_prefix + name, self._conflict)
-                bucket.delete_object(readers_prefix + name)
+            keys = [readers_prefix + name for name in bucket.list_objects(readers_prefix)]
+            for key in _wait_until_ended(bucket, keys, self._conflict):
+                bucket.delete_object(key)
+            self._excludes_readers = True
             yield
 
 
@@ -140,9 +147,9 @@ def hold_reader_lease(bucket: Bucket, prefix: str, conflict: ConflictError) -> I
             bucket.delete_object(key, is_quick=True)
 
     with contextlib.ExitStack() as stack:
-        with contextlib.suppress(S3Error):
+        with contextlib.suppress(S3Error):  # Unless it is refused for good, a renewal succeeds.
             renew_lease()
-            stack.callback(release_lease)
-            stack.enter_context(_renew_periodically(renew_lease))
-        _wait_until_ended(bucket, prefix + _WRITER_NAME, conflict)
+        stack.callback(release_lease)
+        stack.enter_context(_renew_periodically(renew_lease))
+        _wait_until_ended(bucket, [prefix + _WRITER_NAME], conflict)
         yield

@@ -90,7 +90,6 @@ parts, on 20,000 rows and two shared cores, the median verdict took 8.67 and 8.5
 - **That the counts show every eviction.** They cover whole hours and have no part IDs, so a list by part ID or
   for half an hour passed as complete. A station now says how far back its records reach.
 
-## Open
+## Later
 
-- Only the counts show a PC that was replaced within its station's first hour, or a disk that has returned to
-  an earlier image. A list by part ID, or for parts of an hour, misses those two.
+Since 0.7.0, [numbers](numbered-verdicts.md) show a replaced disk, and a full disk reports its counts.

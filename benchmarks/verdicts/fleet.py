@@ -23,10 +23,11 @@ from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, StationReport
 from refbank.release import RELEASE
 from refbank.server.verdicts.aggregation import aggregate_counts
 from refbank.server.verdicts.counts import find_jumps
-from refbank.server.verdicts.store import CountStore, get_retained_hours
+from refbank.server.verdicts.store import CountStore
 from refbank.server.verdicts.table import StationTallies
 from refbank.station.audit.listing import scan_records
 from refbank.station.audit.records import VerdictRecord
+from refbank.station.audit.sessions import VerdictNumberer
 from refbank.station.audit.store import AUDIT_FILE_NAME, AuditWriter
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES
 from refbank.testing import LocalCluster
@@ -268,7 +269,7 @@ def run_history(directory, options):
         ):
             started_at, query = time.monotonic(), verdicts.CountQuery(**fields)
             try:
-                rows = aggregate_counts(store, "door", query, get_retained_hours(current_hour)).rows
+                rows = aggregate_counts(store, "door", query, range(current_hour + 1)).rows
                 assert "version" in fields or sum(row.pass_count for row in rows) == pass_count
                 outcome = f"{len(rows)} rows"
             except InvalidInputError:
@@ -285,19 +286,16 @@ def run_trail(directory, options):
         "cluster_id": "0" * 32,
     }
     path, count = directory / AUDIT_FILE_NAME, options.day_count * 24 * 60 * PARTS_PER_MINUTE
+    numberer = VerdictNumberer(())
     with contextlib.closing(AuditWriter(path, "door", DEFAULT_AUDIT_BUDGET_BYTES)) as writer:
         for start in range(0, count, 7200):
-            writer.append_records(
-                [
-                    VerdictRecord(
-                        part_id=f"A-{i:012}",
-                        inspected_at=1.8e9 + i / 2,
-                        version=1 + i // 300,
-                        **fields,
-                    )
-                    for i in range(start, start + 7200)
-                ]
+            records = (
+                VerdictRecord(
+                    part_id=f"A-{i:012}", inspected_at=1.8e9 + i / 2, version=1 + i // 300, **fields
+                )
+                for i in range(start, start + 7200)
             )
+            writer.append_records(list(map(numberer.number_verdict, records)))
     started_at, selection = time.monotonic(), verdicts.VerdictFilter(version=count // 600)
     assert sum(map(len, scan_records(directory, selection, 2000))) == 300
     seconds = time.monotonic() - started_at

@@ -29,11 +29,11 @@ from refbank.server.verdicts import answers
 from refbank.server.verdicts.aggregation import aggregate_counts
 from refbank.server.verdicts.counts import VerdictCounter
 from refbank.server.verdicts.jumps import find_jump_problems
-from refbank.server.verdicts.store import HOUR_LIMIT, CountStore, StationHours, get_retained_hours
+from refbank.server.verdicts.store import HOUR_LIMIT, CountStore, StationHistory
 from refbank.server.verdicts.table import CountTable, StationTallies
 
 HOUR = 24 * 20_000
-HOURS = get_retained_hours(HOUR)
+HOURS = range(HOUR_LIMIT)
 
 
 def create_item(station_id, hour, version, pass_count, fail_count=0, series_id=1):
@@ -91,12 +91,23 @@ def test_nodes_agree_on_exact_counts_after_repeated_late_and_missed_tallies(open
 
 def test_old_hours_and_deleted_part_types_expire(open_store):
     store = open_store("store")
-    store.add_tallies([create_item("a", HOUR - 24 * days, 1, 1) for days in (0, 90, 91)], HOUR)
-    assert count_passes(store, "") == {(): 2}
-    store.delete_expired(get_retained_hours(HOUR + 24), ())
-    assert count_passes(store, "hour") == {(3600 * HOUR,): 1}
-    store.delete_expired(HOURS, {"door"})
-    assert (count_passes(store, ""), store.read_station_hours("door")) == ({}, {})
+    for hour in range(HOUR - 24 * 91, HOUR + 1, 24):
+        store.add_tallies([create_item(f"s{hour}", hour, 1, 1)], hour)
+    store.delete_expired(HOUR, ())
+    assert (count_passes(store, ""), len(store.read_stations("door"))) == ({(): 91}, 91)
+    store.delete_expired(HOUR, {"door"})
+    assert (count_passes(store, ""), store.read_stations("door")) == ({}, {})
+
+
+@pytest.mark.parametrize("offset_hours", [365 * 24, -365 * 24])
+def test_a_wrong_date_deletes_and_refuses_no_counts(open_store, offset_hours):
+    store = open_store("store")
+    store.add_tallies([create_item("a", HOUR, 1, 48)], HOUR)
+    store.add_tallies([create_item("b", HOUR, 1, 2)], HOUR + offset_hours)
+    store.delete_expired(HOUR + offset_hours, ())
+    assert store.find_first_hour(HOUR + offset_hours) <= HOUR
+    assert count_passes(store, "station_id") == {("a",): 48, ("b",): 2}
+    assert store.read_stations("door").keys() == {"a", "b"}
 
 
 def test_the_budget_removes_the_oldest_details_and_keeps_the_totals(open_store):
@@ -110,7 +121,7 @@ def test_the_budget_removes_the_oldest_details_and_keeps_the_totals(open_store):
     store.add_tallies(items, HOUR)
     totals = [count_passes(store, keys) for keys in ("hour,site", "hour,version")]
     assert store.count_used_bytes() > 2**18
-    store.delete_expired(HOURS, ())
+    store.delete_expired(HOUR, ())
     assert store.count_used_bytes() <= 2**18
     store.add_tallies(items[-10:], HOUR)  # a late repetition
     copy_hours(store, replacement)
@@ -178,7 +189,7 @@ def test_a_query_says_why_each_answer_may_be_incomplete(monkeypatch):
     now = 3600.0 * HOUR
     reports = list(map(create_report, ["full", "evicted", "shared", "shared", "large", "slow"]))
     reports += [create_report("old", None), create_report("closed", is_closed=True)]
-    hours = {"gone": StationHours(0, HOUR - 2), "unreported": StationHours(HOUR_LIMIT, HOUR)}
+    hours = {"gone": StationHistory(0, HOUR - 2), "unreported": StationHistory(HOUR_LIMIT, HOUR)}
     counts = {"full": 3, "evicted": 2}
     query = answers.QueryAnswers(QueryRequest(), counts, hours, reports, now)
     for station_id, *page in [
@@ -224,7 +235,7 @@ def test_a_station_is_named_if_the_query_reaches_before_its_records(
     store = open_store("store")
     items = [create_item(name, HOUR, 7, 1) for name in ("lost", "whole")]
     store.add_tallies([*items, create_item("lost", HOUR - is_replaced, 6, 1)], HOUR)
-    hours = store.read_station_hours("door")
+    hours = store.read_stations("door")
     query = answers.QueryAnswers(QueryRequest(**fields), {}, hours, [], 3600.0 * HOUR)
     for name in ("lost", "whole"):
         has_evicted = name == "lost" and not is_replaced

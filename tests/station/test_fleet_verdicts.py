@@ -19,6 +19,7 @@ from refbank.server.verdicts.store import FILE_NAME
 from refbank.station import reports
 from refbank.station.audit import listing, store
 from refbank.station.audit.records import VerdictRecord
+from refbank.station.audit.sessions import VerdictNumberer
 from refbank.station.audit.trail import AuditTrail
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -35,6 +36,10 @@ def create_record(index, **fields):
     return VerdictRecord(**values | {"outcome": "pass" if index % 3 else "fail"} | fields)
 
 
+def store_records(writer, records):
+    writer.append_records(list(map(VerdictNumberer(()).number_verdict, records)))
+
+
 def test_pages_have_each_selected_verdict_once_while_the_line_runs(tmp_path, monkeypatch):
     monkeypatch.setattr(listing, "_SCAN_RECORD_COUNT", 16)
     records = [create_record(index) for index in range(200)]
@@ -42,9 +47,9 @@ def test_pages_have_each_selected_verdict_once_while_the_line_runs(tmp_path, mon
     since, until = records[61].inspected_at, records[170].inspected_at
     selection = VerdictFilter(since=since, until=until, outcome="pass")
     with contextlib.closing(store.AuditWriter(path, "door", 2**24)) as writer:
-        writer.append_records(records[:150])
+        store_records(writer, records[:150])
         pages = [listing.read_page(tmp_path, selection, 7, None, records[140:])]
-        writer.append_records([*records[150:], *records[61:70]])
+        store_records(writer, [*records[150:], *records[61:70]])
         while pages[-1].next_cursor:
             pages.append(listing.read_page(tmp_path, selection, 7, pages[-1].next_cursor))
     expected = [record for record in records[169:60:-1] if record.outcome == "pass"]
@@ -83,9 +88,9 @@ def test_the_extent_shows_an_eviction(tmp_path):
     path = tmp_path / store.AUDIT_FILE_NAME
     assert store.read_extent(path) == TrailExtent()
     with contextlib.closing(store.AuditWriter(path, "door", store.MIN_BUDGET_BYTES)) as writer:
-        writer.append_records([create_record(0, version=None), create_record(50)])
+        store_records(writer, [create_record(0, version=None), create_record(50)])
         assert store.read_extent(path) == TrailExtent(oldest_at=1.8e9, oldest_version=2)
-        writer.append_records([create_record(index) for index in range(51, 5000)])
+        store_records(writer, [create_record(index) for index in range(51, 5000)])
     extent = store.read_extent(path)
     assert extent.has_evicted and extent.oldest_at > 1.8e9 and extent.oldest_version > 2
 
@@ -100,11 +105,11 @@ def test_text_stays_text_in_csv():
 
 @pytest.fixture
 def run_command(capsys):
-    def run_command(*arguments):
+    def run_command(*arguments, expected_code=0):
         with pytest.raises(SystemExit) as exit_info:
             main(list(map(str, arguments)))
         output, error_output = capsys.readouterr()
-        assert not exit_info.value.code, error_output
+        assert (exit_info.value.code or 0) == expected_code, error_output
         return output, error_output
 
     return run_command
@@ -166,17 +171,21 @@ def test_counts_a_jump_and_the_containment_list_survive_the_loss_of_nodes(
         assert listed == [("p1", RELEASE), ("p2", RELEASE)]
 
         options = [name, "--config", cluster.client_config_path]
-        output, summary = run_command(
-            "verdicts", "list", *options, "--version", 1, "--outcome", "pass", "--csv"
-        )
+        filters = ["--version", 1, "--outcome", "pass", "--csv"]
+        output, summary = run_command("verdicts", "list", *options, *filters, expected_code=1)
         rows = [(row["station_id"], row["part_id"]) for row in csv.DictReader(io.StringIO(output))]
         passes = [(item[0], f"'{item[1]}") for item in inspected if item[2:] == (1, "pass")]
         assert rows == [item for item in passes if item[0] != "b"]
         assert f"b (0 listed, {len(passes) - len(rows)} reported): it did not answer" in summary
+        _, summary = run_command(
+            "verdicts", "list", *options, "--station-id", "P*", expected_code=1
+        )
+        assert "no station" in summary
         output, _ = run_command("verdicts", "counts", *options, "--by", "site")
         assert [row.split()[0] for row in output.splitlines()] == ["Plant", "p1", "p2", "p3"]
         options = ["--state-directory", tmp_path / "b", "--outcome", "fail", "--json"]
         output, hint = run_command("station", "verdicts", *options, "--limit", 2)
+        assert f"2 of {sum(i[0] == 'b' and i[3] == 'fail' for i in inspected)};" in hint
         output, _ = run_command("station", "verdicts", *options, "--cursor", hint.split()[-1])
         assert json.loads(output)[0]["part_id"] == inspected[-3][1]
 

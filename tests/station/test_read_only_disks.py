@@ -8,6 +8,7 @@ import pytest
 
 from refbank.station.audit import store
 from refbank.station.audit.records import VerdictRecord
+from refbank.station.audit.sessions import VerdictNumberer
 from refbank.station.database import DATABASE_FILE_NAME, Database, read_stored_properties
 
 
@@ -35,7 +36,7 @@ def test_audit_trail_is_read_without_an_index_of_its_log(tmp_path, has_crashed):
     (directory := tmp_path / "running").mkdir()
     record = VerdictRecord(part_id="A-1", inspected_at=0, outcome="pass")
     writer = store.AuditWriter(directory / store.AUDIT_FILE_NAME, "door", store.MIN_BUDGET_BYTES)
-    writer.append_records([record])
+    writer.append_records([VerdictNumberer(()).number_verdict(record)])
     if has_crashed:
         directory = shutil.copytree(directory, tmp_path / "crashed")
     writer.close()

@@ -132,7 +132,7 @@ def test_a_retraction_after_the_retention_period_quarantines_a_second_image(line
         if evicts_batch:
             assert line.sync_station(station) == []
             station.add_approved_patches(np.repeat(line.export_bank()[:1], 12_000, axis=0))
-            assert station.get_state().patch_count == 12_001
+            assert station.get_state().patch_count == 12_002  # The eviction keeps one.
         line.retract_contribution(receipt)
         line.settle_stations(station)
     assert line.compute_distances(defect) > 2

@@ -123,9 +123,18 @@ def _load_command(command_name: str | None) -> Callable[..., object]:
         gc.enable()
 
 
+def _buffer_standard_output() -> None:
+    """With PYTHONUNBUFFERED, Python ignores a short write to a full disk. A buffer repeats it."""
+    stream = sys.stdout
+    is_unbuffered = isinstance(getattr(stream, "buffer", None), io.FileIO)
+    if is_unbuffered and id(stream) == id(sys.__stdout__):
+        sys.stdout = open(stream.fileno(), "w", 1, stream.encoding, closefd=False)  # noqa: SIM115
+
+
 def main(arguments: Sequence[str] | None = None) -> None:
     arguments = sys.argv[1:] if arguments is None else arguments
     command_name = next((argument for argument in arguments if argument in COMMANDS), None)
+    _buffer_standard_output()
     if isinstance(sys.stdout, io.TextIOWrapper):
         # The code page of a pipe on Windows lacks most characters.
         encoding = "utf-8" if sys.platform == "win32" else None

@@ -28,7 +28,12 @@ from refbank.errors import InvalidInputError, NotFoundError
 from refbank.protocol.verdicts import VerdictFilter
 from refbank.server.logs import configure_logging
 from refbank.station.audit.explanation import CoveringPart, Explanation, explain_verdict
-from refbank.station.audit.listing import read_page
+from refbank.station.audit.listing import (
+    count_records,
+    describe_page_gap,
+    read_page,
+    read_stored_extent,
+)
 from refbank.station.audit.records import VerdictRecord, validate_part_id
 from refbank.station.audit.store import AUDIT_FILE_NAME, read_part_type, read_records
 from refbank.station.calibration.threshold_rule import Calibration
@@ -145,7 +150,10 @@ def list_verdicts(
     as_json: JsonOption = False,
     as_csv: verdicts.CsvOption = False,
 ) -> None:
-    """List this station's stored verdicts, newest first. The station may be running."""
+    """List this station's stored verdicts, newest first. The station may be running.
+
+    The exit status is 1 if it has evicted or lost verdicts that the options select.
+    """
     verdicts.check_formats(as_json, as_csv)
     directory = _find_directory(config, state_directory, part_type)
     if not (directory / DATABASE_FILE_NAME).exists() and not (directory / AUDIT_FILE_NAME).exists():
@@ -167,9 +175,11 @@ def list_verdicts(
     else:
         print_records(verdicts.VERDICT_COLUMNS, page)
     if page.next_cursor is not None:
-        print(
-            f"There are more; raise --limit, or pass --cursor {page.next_cursor}", file=sys.stderr
-        )
+        count, advice = count_records(directory, selection), f"--cursor {page.next_cursor}"
+        print(f"These are {len(page)} of {count}; raise --limit, or pass {advice}", file=sys.stderr)
+    if gap := describe_page_gap(page, selection, read_stored_extent(directory)):
+        print(f"warning: this station's list may be INCOMPLETE: {gap}", file=sys.stderr)
+        raise typer.Exit(1)
 
 
 def _print_explanation(explanation: Explanation) -> None:

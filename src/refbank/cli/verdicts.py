@@ -38,6 +38,11 @@ PartIdOption = Annotated[str | None, typer.Option(help="Only this part.")]
 VersionFilterOption = Annotated[int | None, typer.Option(min=1, help="Only this version.")]
 _Key = enum.StrEnum("_Key", GROUP_KEYS)  # type: ignore[misc]
 
+_PARTIAL_WARNING = (
+    "warning: no majority of the part type's storage nodes has answered, so the result may be "
+    "INCOMPLETE, and may not name every station"
+)
+
 VERDICT_COLUMNS: dict[str, Callable[[Any], object]] = {
     "Inspected": lambda verdict: format_time(verdict.inspected_at),
     "Part": lambda verdict: verdict.part_id,
@@ -114,6 +119,12 @@ def print_counts(
             "only totals by plant, and by version",
             file=sys.stderr,
         )
+    for key, error in counts.station_errors.items():
+        print(format_value(f"warning: the counts of {key} may be short: {error}"), file=sys.stderr)
+    if counts.is_partial:
+        print(_PARTIAL_WARNING, file=sys.stderr)
+    if counts.is_partial or counts.details_since is not None:
+        raise typer.Exit(1)
 
 
 @application.command("list")
@@ -132,7 +143,10 @@ def list_verdicts(
     as_json: JsonOption = False,
     as_csv: CsvOption = False,
 ) -> None:
-    """Ask the stations for their stored verdicts, and name those that do not answer in full."""
+    """Ask the stations for their stored verdicts, and name those that do not answer in full.
+
+    The exit status is 1 if the list may be incomplete, or if no station matches.
+    """
     check_formats(as_json, as_csv)
     selection = parse_selection(station_pattern, since, until)
     with open_client(config) as client:
@@ -168,6 +182,13 @@ def list_verdicts(
                 print(format_value(f"  {item.station_id} ({counts}): {item.error}"))
         if listing.restored_at is not None:
             print(
-                "A station that has never contributed, and has been closed since the restore of "
-                f"{format_time(listing.restored_at)}, is not named. Ask it on its PC."
+                "A station that the backup does not list, and that has been closed since the "
+                f"restore of {format_time(listing.restored_at)}, is not named. Ask it on its PC."
             )
+    if listing.is_partial:
+        print(_PARTIAL_WARNING, file=sys.stderr)
+    elif not listing.stations:
+        message = f"error: no station of {part_type} matches {station_pattern or '*'!r}"
+        print(message, file=sys.stderr)
+    if listing.missing_station_ids or listing.is_partial or not listing.stations:
+        raise typer.Exit(1)

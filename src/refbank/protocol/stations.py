@@ -9,7 +9,12 @@ from msgspec import Meta
 
 from refbank.protocol.channels import ChannelName
 from refbank.protocol.limits import MAX_SEQUENCE
-from refbank.protocol.verdicts import StationQuery, TallyBatch
+from refbank.protocol.verdicts import (
+    MAX_REPORTED_SESSION_COUNT,
+    StationQuery,
+    TallyBatch,
+    VerdictSession,
+)
 
 REPORT_INTERVAL_SECONDS = 60.0
 MAX_REASON_LENGTH = 300
@@ -82,6 +87,9 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     unconfirmed_batch_count: Annotated[int, Meta(ge=0)] = 0
     # The oldest of them.
     unconfirmed_batch_ids: Annotated[tuple[int, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)] = ()
+    # The batches whose evicted patches have lost their cover in the bank, and the oldest of them.
+    uncovered_batch_count: Annotated[int, Meta(ge=0)] = 0
+    uncovered_batch_ids: Annotated[tuple[int, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)] = ()
     passing_defects: Annotated[
         tuple[ReportedDefect, ...], Meta(max_length=MAX_REPORTED_ID_COUNT)
     ] = ()
@@ -93,6 +101,15 @@ class StationReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     lists_itself: bool = False  # as a holder of copies; the collector lists a station of 0.6.0
     site: _Name | None = None  # of its client
     tallies: TallyBatch | None = None  # Nodes keep them apart from the report.
+    # The newest, of which the last is open. Nodes keep them with the tallies.
+    verdict_sessions: Annotated[
+        tuple[VerdictSession, ...], Meta(max_length=MAX_REPORTED_SESSION_COUNT)
+    ] = ()
+
+
+def remove_counts(report: StationReport) -> StationReport:
+    """Return the part of `report` to which MAX_REPORT_BYTES applies."""
+    return msgspec.structs.replace(report, tallies=None, verdict_sessions=())
 
 
 def get_site(station_id: str, report: StationReport) -> str:
@@ -111,3 +128,4 @@ class ReceivedReport(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     # stored, or None while a node of release 0.5.0 remains; and the queries that it should answer.
     confirmed_sequence: int | None = None
     queries: tuple[StationQuery, ...] = ()
+    cluster_time: float | None = None  # of the reply, from release 0.7.0

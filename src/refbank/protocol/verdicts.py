@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import fnmatch
+from collections.abc import Iterable
 from typing import Annotated, Literal, cast, get_args
 
 import msgspec
@@ -16,6 +17,7 @@ RETENTION_HOURS = 90 * 24
 # The inclusive upper edges of the histogram's bins, of score / threshold. The last bin has none.
 SCORE_RATIO_EDGES = (0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.1, 1.25, 1.5, 2.0)
 MAX_TALLY_COUNT = 200  # in one report
+MAX_REPORTED_SESSION_COUNT = 4
 MAX_COUNT_ROW_COUNT = 100_000  # in one answer
 MAX_QUERY_VERDICT_COUNT = 1_000_000
 MAX_QUERY_SECONDS = 600.0
@@ -41,7 +43,7 @@ _Token = Annotated[str, Meta(pattern="^[0-9a-f]{1,32}$")]
 class Tally(msgspec.Struct, frozen=True, array_like=True):
     """A station's running totals for one hour and version. Of two copies, the maxima count."""
 
-    hour: _Index  # since the epoch, by the station's clock
+    hour: _Index  # since the epoch, by the cluster's clock if the station knows that
     series_id: _Counter  # random, and new whenever the station starts to count from 0
     version: _Index  # 0 for the verdicts without one
     # For each of OUTCOMES, and then for each bin of the histogram.
@@ -50,11 +52,49 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     ]
 
 
+def unite_tallies(tallies: Iterable[Tally]) -> list[Tally]:
+    """Return the newest of each series and version."""
+    united: dict[tuple[int, int, int], Tally] = {}
+    for tally in tallies:
+        key = (tally.hour, tally.series_id, tally.version)
+        if key not in united or tally.counters > united[key].counters:
+            united[key] = tally
+    return list(united.values())
+
+
 class TallyBatch(msgspec.Struct, frozen=True):
     """The oldest tallies that the cluster has not confirmed."""
 
     last_sequence: _Index
     tallies: Annotated[tuple[Tally, ...], Meta(max_length=MAX_TALLY_COUNT)]
+    # Of the verdicts that its disk refuses. They have no sequence, so each report repeats them.
+    unstored_tallies: Annotated[tuple[Tally, ...], Meta(max_length=MAX_TALLY_COUNT)] = ()
+
+
+class VerdictRange(msgspec.Struct, frozen=True, array_like=True):
+    """Describes some of one session's verdicts. Times are by the station's clock."""
+
+    first_number: _Index
+    last_number: _Index
+    count: _Index
+    first_at: float
+    last_at: float
+    min_version: _Index  # Both are 0 if no verdict has a version.
+    max_version: _Index
+    is_ordered: bool  # Their times and versions rise with their numbers.
+
+
+class VerdictSession(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One opening of a station, which numbers its verdicts from 1."""
+
+    session_id: _Token
+    opened_at: float  # by the station's clock
+    verdicts: VerdictRange | None = None  # all that it has issued so far
+    is_closed: bool = False
+    had_power_loss: bool = False  # Its PC may have restarted while it was open.
+    # The least and the most by which its verdicts' times are ahead of the cluster's, if known.
+    clock_offsets: tuple[float, float] | None = None
+    reported_at: float = 0.0  # set by the collector, in the cluster's time
 
 
 class CountQuery(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -98,6 +138,9 @@ class VerdictCounts(msgspec.Struct, frozen=True, kw_only=True):
     score_ratio_edges: tuple[float, ...] = SCORE_RATIO_EDGES
     # Set if the query needs details of earlier hours, which the disk budget has removed.
     details_since: int | None = None
+    # Why a station's counts may be short or in other hours, by station ID.
+    station_errors: dict[str, str] = {}
+    is_partial: bool = False  # No majority of the storage group has answered.
 
 
 class VerdictFilter(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -147,6 +190,9 @@ class TrailExtent(msgspec.Struct, frozen=True, kw_only=True):
     oldest_version: int | None = None  # Earlier verdicts had no higher one.
     has_evicted: bool = False
     dropped_count: _Index = 0  # of the verdicts that its failing disk has lost since it was opened
+    # From release 0.7.0: its newest sessions, and by session ID the verdicts that it has stored.
+    sessions: Annotated[tuple[VerdictSession, ...], Meta(max_length=1000)] = ()
+    stored_ranges: dict[str, VerdictRange] = {}
 
 
 class AnswerPage(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -172,6 +218,7 @@ class QueryProgress(msgspec.Struct, frozen=True, kw_only=True):
     pages: list[AnswerPage] = []
     stations: list[StationAnswer] | None = None  # with the last pages, once the query has ended
     restored_at: float | None = None  # as in VerdictListing
+    is_partial: bool = False  # as in VerdictListing
 
 
 class CreationQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -187,5 +234,7 @@ class VerdictListing(msgspec.Struct, frozen=True, kw_only=True):
     stations: list[StationAnswer]
     missing_station_ids: list[str]  # of those that have an error
     # The time of a restore that the query reaches beyond. Of the stations that have not reported
-    # since, `stations` has only those that had contributed.
+    # since, `stations` has only those that had contributed, or that the backup lists.
     restored_at: float | None = None
+    # No majority of the storage group has answered, so `stations` may lack some.
+    is_partial: bool = False

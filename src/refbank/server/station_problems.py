@@ -250,6 +250,16 @@ def _find_reported_problems(
             f"{', ...' * (count > len(batch_ids))}. Look at their images, then call confirm_batch "
             "or withdraw_batch for each.",
         )
+    if count := received.report.uncovered_batch_count:
+        batch_ids = received.report.uncovered_batch_ids
+        yield Problem(
+            kind="station_incomplete_batches",
+            subject=subject,
+            message=f"Station {received.station_id} has evicted {count} approval batches of "
+            f"{part_type} with patches that only removed rows covered, so such parts may fail: "
+            f"{', '.join(map(str, batch_ids))}{', ...' * (count > len(batch_ids))}. Look at their "
+            "images, then approve each again, or dismiss it with confirm_batch.",
+        )
     if received.has_concurrent_session or received.report.has_shared_id:
         yield Problem(
             kind="shared_station_id",

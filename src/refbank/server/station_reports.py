@@ -26,6 +26,7 @@ from refbank.protocol.stations import (
     ReceivedReport,
     StationReport,
     get_site,
+    remove_counts,
 )
 from refbank.server.archive.archives import Archives
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
@@ -222,9 +223,11 @@ class StationReports:
         await asyncio.gather(*(self._copy_from_member(m) for m in group if m != own))
 
     def get_collector(self, part_type: str) -> Member:
+        """It stores counts and near copies, so a node with a full or stalled disk comes last."""
         group = self._catalog.list_group(self._catalog.part_types[part_type].group)
-        live_members = [member for member in group if self._peers.get_state(member)]
-        return next(iter(rank_members(live_members, f"reports/{part_type}")), self._peers.member)
+        states = {m: state for m in group if (state := self._peers.get_state(m))}
+        ranked = rank_members(states, f"reports/{part_type}")
+        return min(ranked, key=lambda m: not states[m].can_write, default=self._peers.member)
 
     def is_collector(self, part_type: str) -> bool:
         return self.get_collector(part_type) == self._peers.member
@@ -234,21 +237,47 @@ class StationReports:
     ) -> ReceivedReport:
         """Keep the report on this node, and pass its tallies to the counter."""
         sites = {m.site for m in self._catalog.list_members() if m.is_scoring_only}
-        state = msgspec.structs.replace(report, tallies=None, has_site_node=report.site in sites)
+        state = msgspec.structs.replace(remove_counts(report), has_site_node=report.site in sites)
         if report.removal_revision is None:  # Release 0.6.0 guards once it is connected.
             epoch, revision = self._get_last_removal(part_type)
             state = msgspec.structs.replace(state, epoch=epoch, removal_revision=revision)
         received = self.get_table(part_type).add_report(station_id, state, time.time())
         self.observe_report(part_type, station_id, state)
-        session = (self._catalog.part_types[part_type].part_type_id, station_id, report.session_id)
-        sequence = self._counter.add_batch(session, get_site(station_id, report), report.tallies)
+        sequence = self._counter.add_batch(
+            self._get_session(part_type, station_id, report),
+            get_site(station_id, report),
+            report.tallies,
+            report.verdict_sessions,
+        )
         return msgspec.structs.replace(received, confirmed_sequence=sequence)
+
+    def _get_session(
+        self, part_type: str, station_id: str, report: StationReport
+    ) -> tuple[str, str, str]:
+        return self._catalog.part_types[part_type].part_type_id, station_id, report.session_id
+
+    async def confirm_reports(self, items: Iterable[tuple[str, str, StationReport]]) -> None:
+        """Store the sessions' first and last ones. Each item has `collect_report`'s arguments."""
+        sessions: dict[tuple[str, str, str], bool] = {}
+        for item in items:
+            if item[0] in self._catalog.part_types:
+                key = self._get_session(*item)
+                sessions[key] = sessions.get(key, False) or item[2].is_closed
+        await self._counter.confirm_sessions(sessions)
+
+    async def store_report(
+        self, part_type: str, station_id: str, report: StationReport
+    ) -> ReceivedReport:
+        """Collect and confirm the report."""
+        received = self.collect_report(part_type, station_id, report)
+        await self.confirm_reports([(part_type, station_id, report)])
+        return received
 
     async def add_report(
         self, part_type: str, station_id: str, report: StationReport
     ) -> ReceivedReport:
         if (collector := self.get_collector(part_type)) == self._peers.member:
-            return self.collect_report(part_type, station_id, report)
+            return await self.store_report(part_type, station_id, report)
         path = f"/internal/part-types/{part_type}/station-reports/{station_id}"
         body = await self._peers.call_peer(collector, "PUT", path, message=report)
         return msgspec.json.decode(body, type=ReceivedReport)

@@ -20,7 +20,6 @@ from refbank.protocol.stations import (
     ReceivedReport,
     StationReport,
 )
-from refbank.protocol.verdicts import TallyBatch
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
 
@@ -46,16 +45,6 @@ def truncate_report(report: StationReport) -> StationReport:
     return report
 
 
-def add_tallies(
-    report: StationReport, batch: TallyBatch | None, is_accepted: bool
-) -> StationReport:
-    """Unless the nodes have said that they take tallies, the report must fit release 0.5.0."""
-    tallied = msgspec.structs.replace(report, tallies=batch)
-    return (
-        tallied if is_accepted or len(msgspec.json.encode(tallied)) <= MAX_REPORT_BYTES else report
-    )
-
-
 class ReportSender:
     """Thread-safe. A lost report is not retried before the next one is due."""
 
@@ -71,7 +60,6 @@ class ReportSender:
         self._changed = InterruptibleCondition()
         self._is_requested, self._is_stopping = True, False
         self.has_concurrent_session = False
-        self.nodes_take_tallies = False  # according to the reply to the last report
         self._thread = threading.Thread(target=self._run_loop, name="refbank-reports", daemon=True)
 
     def start(self) -> None:
@@ -107,9 +95,8 @@ class ReportSender:
             except Exception as error:  # The thread must outlive any failure of one report.
                 level = logging.WARNING if isinstance(error, AuthenticationError) else logging.INFO
                 logger.log(level, "the cluster has not received the station's report: %r", error)
-                has_failed, self.nodes_take_tallies = True, False
+                has_failed = True
                 continue
-            self.nodes_take_tallies = received.confirmed_sequence is not None
             if received.has_concurrent_session and not self.has_concurrent_session:
                 logger.error("another PC uses station_id=%r", received.station_id)
             self.has_concurrent_session = received.has_concurrent_session

@@ -89,7 +89,8 @@ class StationState:
     used_disk_bytes: int
     quarantined_batch_ids: list[int]  # behind a retracted or rejected upload, so never sent again
     withdrawn_batch_ids: list[int]
-    # Other batches with patches that will never be sent or resent: quarantined, corrupt or lost.
+    # Other batches with patches that will never be sent or resent: quarantined, corrupt or lost,
+    # or evicted before the row that covered them was removed.
     incomplete_batch_ids: list[int]
     # Unlike the calibration parts, so they stay at the station until `confirm_batch`.
     unconfirmed_batch_ids: list[int]

@@ -5,6 +5,8 @@ from __future__ import annotations
 import dataclasses
 import time
 
+import msgspec
+
 from refbank.protocol.ledger import compute_contribution_id
 from refbank.protocol.limits import is_valid_name
 from refbank.protocol.stations import (
@@ -14,6 +16,7 @@ from refbank.protocol.stations import (
     StationReport,
     truncate_reason,
 )
+from refbank.protocol.verdicts import MAX_TALLY_COUNT
 from refbank.release import RELEASE
 from refbank.station.audit.trail import AuditTrail
 from refbank.station.calibration.calibrator import Calibrator
@@ -34,7 +37,7 @@ from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.options import StationOptions
 from refbank.station.part_type_client import PartTypeClient
-from refbank.station.reports import ReportSender, add_tallies, truncate_report
+from refbank.station.reports import ReportSender, truncate_report
 from refbank.station.results import HeldUpload, StationState
 from refbank.station.sync_status import SyncMonitor
 
@@ -98,6 +101,7 @@ class StateReader:
         ]
         defects.sort(key=lambda defect: defect.is_overridden)
         stall = self.paths.get_status().describe_stall(time.monotonic())
+        uncovered_ids = self.reference_set.evicted_covers.list_uncovered_batch_ids()
         unconfirmed_ids = list(self.reference_set.list_unconfirmed_batches())
         epoch, removal_revision = self.removals.get_position()
         report = StationReport(
@@ -125,6 +129,8 @@ class StateReader:
             has_shift=self.monitor.has_shift,
             unconfirmed_batch_count=len(unconfirmed_ids),
             unconfirmed_batch_ids=tuple(unconfirmed_ids[:MAX_REPORTED_ID_COUNT]),
+            uncovered_batch_count=len(uncovered_ids),
+            uncovered_batch_ids=tuple(uncovered_ids[:MAX_REPORTED_ID_COUNT]),
             passing_defects=tuple(defects[:MAX_REPORTED_ID_COUNT]),
             unsafe_options=self._list_unsafe_options(),
             sync=self.sync_monitor.get_status(),
@@ -133,13 +139,18 @@ class StateReader:
             lists_itself=True,
             site=client.site if is_valid_name(client.site) else None,
         )
-        report = add_tallies(
-            truncate_report(report), self.audit.read_tallies(), self.reports.nodes_take_tallies
+        batch = self.audit.read_tallies()
+        has_backlog = batch is not None and len(batch.tallies) == MAX_TALLY_COUNT
+        sessions = self.audit.list_reported_sessions(is_closed=is_closed and not has_backlog)
+        report = msgspec.structs.replace(
+            truncate_report(report), tallies=batch, verdict_sessions=sessions
         )
         received = client.send_station_report(
             self.bank.part_type, self.station_id, report, timeout_seconds=_REPORT_TIMEOUT_SECONDS
         )
         self.audit.confirm_tallies(received.confirmed_sequence or 0)
+        if received.cluster_time is not None:
+            self.audit.record_cluster_time(received.cluster_time)
         return received
 
     def _compute_contribution_id(self, entry: OutboxEntry) -> str:

@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import secrets
+import time
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -31,6 +33,10 @@ from refbank.protocol.verdicts import (
 
 _MAX_ATTEMPT_COUNT = 3  # of a query whose node fails
 _DELETION_TIMEOUT_SECONDS = 2.0
+_MAX_FURTHER_NODE_COUNT = 7  # that are asked after a partial answer
+_FURTHER_TIMEOUT_SECONDS = 10.0
+
+T = TypeVar("T", VerdictCounts, QueryProgress)
 
 
 def _unite_answers(
@@ -59,6 +65,21 @@ def _unite_answers(
 
 
 class VerdictCalls(LedgerCalls):
+    async def _prefer_majority(
+        self, request: Callable[[str | None, float], Awaitable[T]], timeout_seconds: float
+    ) -> tuple[T, str | None]:
+        """Call `request` with a first URL and a timeout, until a node covers its group's majority.
+
+        Return its answer and that URL, or else the first answer.
+        """
+        deadline, first = time.monotonic() + timeout_seconds, await request(None, timeout_seconds)
+        for url in self._connection.endpoints[:_MAX_FURTHER_NODE_COUNT] if first.is_partial else ():
+            if (seconds := min(deadline - time.monotonic(), _FURTHER_TIMEOUT_SECONDS)) > 0:
+                with contextlib.suppress(UnavailableError):
+                    if not (answer := await request(url, seconds)).is_partial:
+                        return answer, url
+        return first, None
+
     async def count_verdicts(
         self,
         part_type: str,
@@ -73,7 +94,8 @@ class VerdictCalls(LedgerCalls):
     ) -> VerdictCounts:
         """Return what the stations have reported for the hours that overlap the time range.
 
-        `group_by` has any of "hour", "version", "site" and "station_id". Needs no quorum.
+        `group_by` has any of "hour", "version", "site" and "station_id". Needs no quorum, but
+        the result may then be `is_partial`. Its `station_errors` names the silent stations.
         """
         query = create_message(
             CountQuery,
@@ -85,9 +107,19 @@ class VerdictCalls(LedgerCalls):
             station_id=station_id,
         )
         path, parameters = format_path(part_type, "verdict-counts"), msgspec.structs.asdict(query)
-        return await self._request("GET", path, VerdictCounts, timeout_seconds, query=parameters)
 
-    async def _read_answers(self, path: str) -> VerdictListing:
+        async def request_counts(url: str | None, seconds: float) -> VerdictCounts:
+            return await self._request(
+                "GET", path, VerdictCounts, seconds, query=parameters, first_url=url
+            )
+
+        return (await self._prefer_majority(request_counts, timeout_seconds))[0]
+
+    async def _delete_query(self, path: str, url: str | None) -> None:
+        with contextlib.suppress(RefbankError):  # Otherwise it expires.
+            await self._request("DELETE", path, str, _DELETION_TIMEOUT_SECONDS, first_url=url)
+
+    async def _read_answers(self, path: str, url: str | None) -> VerdictListing:
         pages: list[AnswerPage] = []
         while True:
             progress = await self._request(
@@ -97,13 +129,16 @@ class VerdictCalls(LedgerCalls):
                 TIMEOUT,
                 restart_timeout_on_progress=True,
                 query={"offset": len(pages)},
+                first_url=url,
             )
             pages += progress.pages
             if progress.stations is not None:
-                with contextlib.suppress(RefbankError):  # Otherwise it expires.
-                    await self._request("DELETE", path, str, _DELETION_TIMEOUT_SECONDS)
-                listing = _unite_answers(pages, progress.stations)
-                return msgspec.structs.replace(listing, restored_at=progress.restored_at)
+                await self._delete_query(path, url)
+                return msgspec.structs.replace(
+                    _unite_answers(pages, progress.stations),
+                    restored_at=progress.restored_at,
+                    is_partial=progress.is_partial,
+                )
 
     async def list_verdicts(
         self,
@@ -119,8 +154,9 @@ class VerdictCalls(LedgerCalls):
     ) -> VerdictListing:
         """Ask the stations for their stored verdicts, and wait `timeout_seconds` at most for them.
 
-        The list may lack verdicts of `missing_station_ids`, and `stations` says why. If the node
-        that collects the answers fails, the query and its timeout start again on another.
+        The list may lack verdicts of `missing_station_ids`, and `stations` says why. With
+        `is_partial`, it may lack further stations. If the node that collects the answers fails, the
+        query and its timeout start again on another.
         """
         request = create_message(
             QueryRequest,
@@ -133,13 +169,23 @@ class VerdictCalls(LedgerCalls):
             timeout_seconds=timeout_seconds,
         )
         path = format_path(part_type, "verdict-queries")
+        urls: dict[str, str | None] = {}  # by query ID
+
+        async def create_query(url: str | None, seconds: float) -> QueryProgress:
+            created = await self._request(
+                "POST", path, QueryProgress, seconds, message=request, query=query, first_url=url
+            )
+            urls[created.query_id] = url
+            return created
+
         for _ in range(_MAX_ATTEMPT_COUNT):
             query = {"request_id": secrets.token_hex(8)}
-            created = await self._request(
-                "POST", path, QueryProgress, TIMEOUT, message=request, query=query
-            )
+            urls.clear()
+            created, url = await self._prefer_majority(create_query, TIMEOUT)
+            for query_id in urls.keys() - {created.query_id}:
+                await self._delete_query(f"{path}/{query_id}", urls[query_id])
             with contextlib.suppress(NotFoundError):
-                return await self._read_answers(f"{path}/{created.query_id}")
+                return await self._read_answers(f"{path}/{created.query_id}", url)
         raise UnavailableError(f"{_MAX_ATTEMPT_COUNT} nodes in turn have lost the verdict query")
 
     async def send_answer_page(

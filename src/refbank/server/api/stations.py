@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
+from refbank.cluster_clock import get_cluster_time
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, RefbankError
 from refbank.protocol.ledger import ContributionRecord, SequenceCancellation
 from refbank.protocol.limits import DOWNLOAD_PAGE_BYTES, validate_name
@@ -22,6 +23,7 @@ from refbank.protocol.stations import (
     MAX_TALLIED_REPORT_BYTES,
     ReceivedReport,
     StationReport,
+    remove_counts,
 )
 from refbank.server.api.authorization import RELAYED_REPORT_PATH, may_send_report
 from refbank.server.api.requests import (
@@ -89,7 +91,7 @@ def _get_station_id(request: web.Request) -> str:
 
 async def _read_report(request: web.Request) -> StationReport:
     report = await read_message(request, StationReport, MAX_TALLIED_REPORT_BYTES)
-    size = len(msgspec.json.encode(msgspec.structs.replace(report, tallies=None)))
+    size = len(msgspec.json.encode(remove_counts(report)))
     if size > MAX_REPORT_BYTES:
         raise InvalidInputError(
             f"without its tallies, the report has {size} bytes; the limit is {MAX_REPORT_BYTES}"
@@ -218,7 +220,8 @@ class StationApi:
         queries = self._node.verdict_queries.list_station_queries(
             part_type.part_type_id if part_type else "", received.station_id
         )
-        return create_json_response(msgspec.structs.replace(received, queries=queries))
+        reply = msgspec.structs.replace(received, queries=queries, cluster_time=get_cluster_time())
+        return create_json_response(reply)
 
     async def send_station_report(self, request: web.Request) -> web.Response:
         authorize_station(request, station_id := _get_station_id(request))
@@ -235,7 +238,10 @@ class StationApi:
         item = RelayedReport(
             await self._find_reported_name(request, report), station_id, token, report
         )
-        return self._create_reply(item.part_type, self._node.report_batches.add_report(item))
+        received = self._node.report_batches.add_report(item)
+        if report.is_closed:
+            await self._node.report_batches.send_last_report(item)
+        return self._create_reply(item.part_type, received)
 
     def _collect_relayed_report(self, item: RelayedReport) -> ReceivedReport:
         caller = self._node.keyring.authenticate_caller(item.token, {}, ())
@@ -251,7 +257,7 @@ class StationApi:
 
     async def collect_batch(self, request: web.Request) -> web.Response:
         """Drop the reports that fail a check."""
-        reply = BatchReply(set(), [])
+        reply, collected = BatchReply(set(), []), []
         batch = await read_message(request, list[RelayedReport], MAX_BATCH_BYTES)
         for index, item in enumerate(batch, 1):
             with contextlib.suppress(RefbankError):
@@ -259,12 +265,14 @@ class StationApi:
                     self._collect_relayed_report(item),
                     (item.part_type, item.station_id),
                 )
+                collected.append((*key, item.report))
                 if received.has_concurrent_session:
                     reply.concurrent_stations.add(key)
                 if sequence := received.confirmed_sequence:
                     reply.confirmed_sequences.append(((*key, item.report.session_id), sequence))
             if index % _REPORTS_PER_ITERATION == 0:
                 await asyncio.sleep(0)
+        await self._reports.confirm_reports(collected)
         return create_json_response(
             reply if REPLY_PARAMETER in request.query else reply.concurrent_stations
         )
@@ -276,7 +284,7 @@ class StationApi:
     async def collect_report(self, request: web.Request) -> web.Response:
         report = await _read_report(request)
         name, station_id = await self._find_part_type_name(request), _get_station_id(request)
-        return create_json_response(self._reports.collect_report(name, station_id, report))
+        return create_json_response(await self._reports.store_report(name, station_id, report))
 
     async def export_replica_reports(self, request: web.Request) -> web.Response:
         reports, peer_time = (

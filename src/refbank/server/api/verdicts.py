@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -13,10 +12,9 @@ from aiohttp import web
 from refbank.errors import NotFoundError, RefbankError
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import PartType
+from refbank.protocol.records import list_holders
 from refbank.protocol.verdicts import (
-    HOUR_SECONDS,
     MAX_PAGE_BYTES,
-    RETENTION_HOURS,
     AnswerPage,
     CountQuery,
     CreationQuery,
@@ -60,6 +58,8 @@ class VerdictApi:
             Endpoint("POST", counts.TALLIES_PATH, self.store_tallies, NODES),
             Endpoint("GET", counts.CHECKSUMS_PATH, self.read_count_checksums, NODES),
             Endpoint("POST", counts.HOURS_PATH, self.read_other_hours, NODES),
+            Endpoint("GET", counts.STATION_CHECKSUMS_PATH, self.read_station_checksums, NODES),
+            Endpoint("POST", counts.STATIONS_PATH, self.read_other_stations, NODES),
             Endpoint("POST", ANNOUNCEMENTS_PATH, self.add_announcement, NODES),
         ]
 
@@ -97,7 +97,7 @@ class VerdictApi:
         """Return the cluster's restore, if `query` can select verdicts from before it."""
         identity = self._node.catalog.identity
         restored_at = identity.restored_at_ms / 1000 if identity else 0.0
-        if restored_at <= max(query.since or 0.0, time.time() - RETENTION_HOURS * HOUR_SECONDS):
+        if restored_at <= max(query.since or 0.0, await self._counter.find_first_time()):
             return None
         archive = await self._node.archives.open_archive(part_type.name)
         history = archive.store.history
@@ -106,17 +106,21 @@ class VerdictApi:
             digest = query.version and history.get_manifest_digest(query.version)
             if digest and (await archive.read_manifest(digest)).created_at > restored_at:
                 return None
-        return Restore(restored_at, await asyncio.to_thread(history.list_station_ids))
+        holder_ids = [
+            holder.station_id for holder in list_holders(history.records.compute_latest(()))
+        ]
+        return Restore(
+            restored_at, [*await asyncio.to_thread(history.list_station_ids), *holder_ids]
+        )
 
     async def create_verdict_query(self, request: web.Request) -> web.Response:
         async def create_query(part_type: PartType) -> QueryProgress:
             message = await read_message(request, QueryRequest)
             reports = await self._node.station_reports.list_reports(part_type.name)
             restore = await self._find_restore(part_type, message)
-            query_id = await self._queries.create_query(
+            return await self._queries.create_query(
                 part_type.part_type_id, request_id, message, reports, restore
             )
-            return QueryProgress(query_id=query_id)
 
         request_id = parse_parameters(request.query, CreationQuery).request_id
         return await self._route_request(request, create_query)
@@ -153,8 +157,19 @@ class VerdictApi:
         return web.Response()
 
     async def read_count_checksums(self, _: web.Request) -> web.Response:
-        checksums = await self._node.disk.watch_request(self._counter.read_checksums())
-        return create_json_response(checksums)
+        reading = self._counter.read_checksums(CountStore.read_part_type_checksums)
+        return create_json_response(await self._node.disk.watch_request(reading))
+
+    async def read_station_checksums(self, _: web.Request) -> web.Response:
+        reading = self._counter.read_checksums(CountStore.summarize_station_checksums)
+        return create_json_response(await self._node.disk.watch_request(reading))
+
+    async def read_other_stations(self, request: web.Request) -> web.Response:
+        message = await read_message(request, counts.StationRequest, counts.MAX_TALLIES_BYTES)
+        reading = self._counter.run_store_call(
+            CountStore.read_stations, message.part_type_id, message.known_checksums
+        )
+        return create_json_response(await self._node.disk.watch_request(reading))
 
     async def read_other_hours(self, request: web.Request) -> web.Response:
         message = await read_message(request, counts.HourRequest)

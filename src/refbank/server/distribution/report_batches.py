@@ -6,7 +6,6 @@ A storage node then gets one request for each plant, however many stations the p
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import time
 from collections import defaultdict
 
@@ -14,15 +13,16 @@ import msgspec
 
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.messages import Member
-from refbank.protocol.stations import ReceivedReport, StationReport
+from refbank.protocol.stations import ReceivedReport, StationReport, remove_counts
 from refbank.server.cluster.peers import Peers
-from refbank.server.concurrency import Signal
+from refbank.server.concurrency import Signal, start_background_task
 from refbank.server.station_reports import StationReports
 from refbank.server.verdicts.counts import VerdictCounter
 
 BATCH_PATH = "/internal/station-reports"
 MAX_BATCH_BYTES = 2**26
 _INTERVAL_SECONDS = 5.0
+_LAST_REPORT_TIMEOUT_SECONDS = 0.8  # A station waits 1 s.
 _MAX_REPORT_COUNT = 8192  # of one interval
 _MAX_CREDENTIAL_REPORT_COUNT = 4096
 _MAX_TALLY_COUNT = 50_000  # of one interval; the stations repeat further ones
@@ -60,7 +60,7 @@ class ReportBatches:
         is_full = len(self._pending) >= _MAX_REPORT_COUNT
         if is_full or self._counts[item.token] >= _MAX_CREDENTIAL_REPORT_COUNT:
             raise OverloadedError(f"{len(self._pending)} reports already wait on this node")
-        state = msgspec.structs.replace(item.report, tallies=None)
+        state = remove_counts(item.report)
         self._tally_count += len(item.report.tallies.tallies) if item.report.tallies else 0
         has_room = self._tally_count <= _MAX_TALLY_COUNT
         self._pending.append(item if has_room else msgspec.structs.replace(item, report=state))
@@ -76,8 +76,23 @@ class ReportBatches:
             confirmed_sequence=sequence,
         )
 
+    async def send_last_report(self, last: RelayedReport) -> None:
+        """Pass on a closing station's pending reports now, since this node may stop too."""
+        batch = [r for r in self._pending if r.report.session_id == last.report.session_id]
+        if (collector := self._reports.get_collector(last.part_type)) != self._peers.member:
+            self._pending = [r for r in self._pending if r not in batch]
+            task = start_background_task(self._send_batch(collector, batch), "relaying a report")
+            await asyncio.wait([task], timeout=_LAST_REPORT_TIMEOUT_SECONDS)
+
+    def _keep_last_reports(self, batch: list[RelayedReport]) -> None:
+        """An open station reports again within a minute, but a closed one does not."""
+        room = _MAX_REPORT_COUNT // 2 - len(self._pending)
+        if kept := [item for item in batch if item.report.is_closed][: max(room, 0)]:
+            self._pending[:0] = kept
+            self.added.notify()
+
     async def _send_batch(self, collector: Member, batch: list[RelayedReport]) -> None:
-        with contextlib.suppress(RefbankError):  # Each station reports again within a minute.
+        try:
             body = await self._peers.call_peer(
                 collector,
                 "POST",
@@ -86,13 +101,16 @@ class ReportBatches:
                 query={REPLY_PARAMETER: 1},
                 timeout_seconds=30.0,
             )
-            reply = msgspec.json.decode(body, type=BatchReply | set[StationKey])
-            reply = reply if isinstance(reply, BatchReply) else BatchReply(reply, [])
-            self._concurrent_stations -= {(item.part_type, item.station_id) for item in batch}
-            self._concurrent_stations |= reply.concurrent_stations
-            if len(self._confirmed_sequences) > _MAX_SESSION_COUNT:  # Most have been closed.
-                self._confirmed_sequences.clear()
-            self._confirmed_sequences.update(reply.confirmed_sequences)
+        except RefbankError:
+            self._keep_last_reports(batch)
+            return
+        reply = msgspec.json.decode(body, type=BatchReply | set[StationKey])
+        reply = reply if isinstance(reply, BatchReply) else BatchReply(reply, [])
+        self._concurrent_stations -= {(item.part_type, item.station_id) for item in batch}
+        self._concurrent_stations |= reply.concurrent_stations
+        if len(self._confirmed_sequences) > _MAX_SESSION_COUNT:  # Most have been closed.
+            self._confirmed_sequences.clear()
+        self._confirmed_sequences.update(reply.confirmed_sequences)
 
     async def send_batches(self) -> None:
         pending, self._pending, self._tally_count = self._pending, [], 0
@@ -103,7 +121,7 @@ class ReportBatches:
         batches = defaultdict(list)
         for item in pending:
             batches[collectors[item.part_type]].append(item)
-        batches.pop(self._peers.member, None)  # It reaches no storage node.
-        if batches:
+        self._keep_last_reports(batches.pop(self._peers.member, []))  # It reaches no storage node.
+        if pending:
             sends = [self._send_batch(*item) for item in batches.items()]
             await asyncio.gather(*sends, asyncio.sleep(_INTERVAL_SECONDS))

@@ -14,7 +14,7 @@ from refbank.protocol.verdicts import (
     CountRow,
     VerdictCounts,
 )
-from refbank.server.verdicts.store import Column, CountStore
+from refbank.server.verdicts.store import HOUR_LIMIT, Column, CountStore
 from refbank.server.verdicts.table import CountTable, Integers
 
 _MAX_READ_BYTES = 2**25  # of compressed tables; a few seconds of work
@@ -22,11 +22,10 @@ _MAX_READ_BYTES = 2**25  # of compressed tables; a few seconds of work
 _Key = tuple[int, int, str, str]  # as GROUP_KEYS; 0 or "" if the query does not group by it
 
 
-def select_hours(since: float | None, until: float | None, retained_hours: range) -> range:
-    """Return the hours that overlap the range."""
-    start = max(int((since or 0) // HOUR_SECONDS), retained_hours.start)
-    stop = retained_hours.stop if until is None else math.ceil(until / HOUR_SECONDS)
-    return range(start, min(stop, retained_hours.stop))
+def select_hours(since: float | None, until: float | None, first_hour: int) -> range:
+    """Return the hours from `first_hour` on that overlap the range."""
+    start = max(int((since or 0) // HOUR_SECONDS), first_hour)
+    return range(start, HOUR_LIMIT if until is None else math.ceil(until / HOUR_SECONDS))
 
 
 def _choose_column(query: CountQuery) -> Column:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-import time
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
@@ -12,6 +11,7 @@ import msgspec
 
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.protocol.stations import REPORT_INTERVAL_SECONDS, ReceivedReport
+from refbank.protocol.verdict_gaps import describe_clock_error, describe_gap, unite_sessions
 from refbank.protocol.verdicts import (
     HOUR_SECONDS,
     MAX_QUERY_VERDICT_COUNT,
@@ -21,12 +21,14 @@ from refbank.protocol.verdicts import (
     QueryRequest,
     StationAnswer,
     TrailExtent,
+    VerdictFilter,
 )
-from refbank.server.verdicts.store import HOUR_LIMIT, StationHours
+from refbank.server.verdicts.store import HOUR_LIMIT, StationHistory
 
 MAX_ANSWER_BYTES = 2**28  # of one query
 _MAX_PAGE_COUNT = 200_000  # of one query
 _SILENCE_SECONDS = 3 * REPORT_INTERVAL_SECONDS  # after which a query does not wait for a station
+_MAX_COUNT_OFFSET_SECONDS = 60.0  # of a station's clock; the counts have whole hours
 _LIMIT_ADVICE = "narrow the query by time, version, outcome or station"
 
 
@@ -57,25 +59,48 @@ def count_reported_verdicts(request: QueryRequest, rows: Iterable[CountRow]) -> 
     return counts
 
 
-def _describe_gap(request: QueryRequest, extent: TrailExtent, first_hour: int) -> str | None:
-    """Say why the station's records may not cover `request`. Its counts begin in `first_hour`."""
-    if extent.dropped_count:
-        return f"its disk has failed to store {extent.dropped_count} verdicts"
-    if (oldest_at := extent.oldest_at) is None:
-        return (
-            None if first_hour == HOUR_LIMIT else "it has lost its verdicts, or its PC was replaced"
-        )
-    has_lost_older = extent.has_evicted or first_hour < oldest_at // HOUR_SECONDS
-    is_later_version = (extent.oldest_version or math.inf) < (request.version or 0)
-    if not has_lost_older or is_later_version or oldest_at < (request.since or 0):
+def _describe_gap(
+    request: QueryRequest, extents: list[TrailExtent], history: StationHistory
+) -> str | None:
+    """Say why the records of a station's PCs may not cover `request`."""
+    sessions = unite_sessions([*history.sessions, *(s for e in extents for s in e.sessions)])
+    times = [
+        s.verdicts.first_at - max([0, *(s.clock_offsets or ())]) for s in sessions if s.verdicts
+    ]
+    # Verdicts from before release 0.7.0 have no numbers, so only their hour shows their loss.
+    if history.first_hour < min([HOUR_LIMIT, *(at // HOUR_SECONDS for at in times)]):
+        if not (oldest := [e.oldest_at for e in extents if e.oldest_at is not None]):
+            return "it has lost its verdicts, or its PC was replaced"
+        if history.first_hour < min(oldest) // HOUR_SECONDS:
+            extents = [msgspec.structs.replace(e, has_evicted=True) for e in extents]
+    return describe_gap(request, extents, sessions) or describe_clock_error(request, sessions)
+
+
+def describe_short_counts(query: CountQuery, history: StationHistory, now: float) -> str | None:
+    """Say why a station's counts may lack verdicts that `query` selects."""
+    if not history.sessions:
         return None
-    start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(min(max(oldest_at, 0), 2**36)))
-    return f"it has evicted its verdicts up to {start}, or its PC was replaced then"
+    last = max(history.sessions, key=lambda session: (session.reported_at, session.opened_at))
+    is_silent = not last.is_closed and now - last.reported_at > _SILENCE_SECONDS
+    if is_silent and last.reported_at < (query.until or math.inf):
+        return f"it has not reported for {(now - last.reported_at) / 60:.0f} minutes"
+    wrong = [
+        session
+        for session in history.sessions
+        if max(map(abs, session.clock_offsets or (0,))) > _MAX_COUNT_OFFSET_SECONDS
+    ]
+    is_valid = (query.since or 0) < (query.until or math.inf)
+    selection = (
+        VerdictFilter(version=query.version, since=query.since, until=query.until)
+        if is_valid
+        else VerdictFilter()
+    )
+    return describe_clock_error(selection, wrong)
 
 
 @dataclass(frozen=True)
 class Restore:
-    """A backup has no counts, so of the earlier stations it names only the contributors."""
+    """A backup has no counts, so of the earlier stations it names only those in the ledger."""
 
     restored_at: float
     contributor_ids: Iterable[str]
@@ -86,7 +111,7 @@ class _Answer:
     page_count: int = 0
     verdict_count: int = 0
     is_complete: bool = False
-    gap: str | None = None
+    extent: TrailExtent = TrailExtent()  # noqa: RUF009
 
 
 @dataclass
@@ -95,19 +120,24 @@ class _Station:
     cause: str = "it is closed or cut off"  # of a missing answer
 
 
+def _may_be_open(history: StationHistory, now: float) -> bool:
+    is_closed = bool(history.sessions) and all(session.is_closed for session in history.sessions)
+    return not is_closed and history.last_hour + 1 >= now // HOUR_SECONDS
+
+
 class QueryAnswers:
     def __init__(
         self,
         request: QueryRequest,
         reported_counts: Mapping[str, int],
-        station_hours: Mapping[str, StationHours],
+        histories: Mapping[str, StationHistory],
         reports: Iterable[ReceivedReport],
         now: float,
         restore: Restore | None = None,
     ) -> None:
         """A recently active station without a report is awaited, since the collector may be new."""
         self.request, self._reported_counts = request, reported_counts
-        self._first_hours = {key: hours.first_hour for key, hours in station_hours.items()}
+        self._histories = histories
         self.pages: list[msgspec.Raw] = []
         self.byte_count = self._verdict_count = 0
         self._answers = defaultdict[str, dict[str, _Answer]](dict)  # by station and answer ID
@@ -119,8 +149,8 @@ class QueryAnswers:
                 station.cause = "it runs release 0.5.0 or an earlier one"
             elif not report.is_closed and now - received.received_at < _SILENCE_SECONDS:
                 station.awaited_count += 1
-        for station_id, (_, hour) in station_hours.items():
-            stations.setdefault(station_id, _Station(int(hour + 1 >= now // HOUR_SECONDS)))
+        for station_id, history in histories.items():
+            stations.setdefault(station_id, _Station(int(_may_be_open(history, now))))
         self.restored_at = restore.restored_at if restore else None
         for station_id in restore.contributor_ids if restore else ():
             stations.setdefault(station_id, _Station(cause="it has not reported since the restore"))
@@ -156,14 +186,15 @@ class QueryAnswers:
             self._refused_ids.add(station_id)
             self._awaited_ids.discard(station_id)
             raise InvalidInputError("the query has reached the limit of its size")
-        self.pages.append(msgspec.Raw(encoded))
+        listed = msgspec.structs.replace(page, extent=TrailExtent())  # No caller needs it.
+        self.pages.append(msgspec.Raw(msgspec.json.encode(listed) if page.is_last else encoded))
         self.byte_count += len(encoded)
         self._verdict_count += len(page.verdicts)
         self._answers[station_id][page.answer_id] = _Answer(
             page.index + 1,
             answer.verdict_count + len(page.verdicts),
             page.is_last,
-            _describe_gap(self.request, page.extent, self._first_hours.get(station_id, HOUR_LIMIT)),
+            page.extent,
         )
         if self._has_answered(station_id):
             self._awaited_ids.discard(station_id)
@@ -174,9 +205,13 @@ class QueryAnswers:
         answers = self._answers[station_id].values()
         if self._has_answered(station_id):
             complete = [answer for answer in answers if answer.is_complete]
-            if sum(a.verdict_count for a in complete) >= self._reported_counts.get(station_id, 0):
-                return next(filter(None, (answer.gap for answer in complete)), None)
-            return "it has evicted or lost some of these verdicts, or its PC was replaced"
+            history = self._histories.get(station_id, StationHistory(HOUR_LIMIT, 0))
+            gap = _describe_gap(self.request, [answer.extent for answer in complete], history)
+            if sum(a.verdict_count for a in complete) < self._reported_counts.get(station_id, 0):
+                return (
+                    gap or "it has evicted or lost some of these verdicts, or its PC was replaced"
+                )
+            return gap
         if station_id in self._refused_ids:
             return f"its answer exceeds the limit of the list's size; {_LIMIT_ADVICE}"
         if answers or self._stations[station_id].awaited_count:

@@ -17,9 +17,16 @@ from refbank.errors import NotFoundError, OverloadedError, RefbankError
 from refbank.protocol.limits import MAX_WAIT_SECONDS
 from refbank.protocol.messages import Member
 from refbank.protocol.stations import ReceivedReport
-from refbank.protocol.verdicts import AnswerPage, QueryRequest, StationQuery, VerdictFilter
+from refbank.protocol.verdicts import (
+    AnswerPage,
+    QueryProgress,
+    QueryRequest,
+    StationQuery,
+    VerdictFilter,
+)
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import Signal, start_background_task
+from refbank.server.verdicts.aggregation import aggregate_counts
 from refbank.server.verdicts.answers import (
     MAX_ANSWER_BYTES,
     QueryAnswers,
@@ -49,6 +56,7 @@ class _Query:
     part_type_id: str
     answers: QueryAnswers
     deadline: float
+    is_partial: bool
     read_at: float = field(default_factory=time.monotonic)
     changed: Signal = field(default_factory=Signal)
 
@@ -113,26 +121,27 @@ class VerdictQueries:
         request: QueryRequest,
         reports: Sequence[ReceivedReport],
         restore: Restore | None,
-    ) -> str:
-        """Return the query's ID. A repeated `token` has no effect."""
+    ) -> QueryProgress:
+        """A repeated `token` has no effect."""
         deadline = time.monotonic() + request.timeout_seconds
-        count_query = create_count_query(request)
-        counts = {}
-        if request.part_id is None:
-            result = await self._counter.count_verdicts(part_type_id, count_query)
+        count_query, counts = create_count_query(request), {}
+        counter = self._counter
+        hours, is_partial = await counter.update_counts(part_type_id, count_query)
+        if request.part_id is None:  # The counts have no part IDs.
+            result = await counter.run_store_call(
+                aggregate_counts, part_type_id, count_query, hours
+            )
             counts = count_reported_verdicts(request, result.rows)
-        else:  # The counts have no part IDs, but they name the stations.
-            await self._counter.update_hours(part_type_id, None, None)
-        hours = await self._counter.run_store_call(CountStore.read_station_hours, part_type_id)
+        histories = await counter.run_store_call(CountStore.read_stations, part_type_id)
         if (query_id := f"{token}-{self._peers.member.node_id}") not in self._queries:
             if len(self._queries) >= _MAX_QUERY_COUNT:
                 raise OverloadedError(
                     f"{_MAX_QUERY_COUNT} verdict queries already run on this node"
                 )
-            answers = QueryAnswers(request, counts, hours, reports, time.time(), restore)
-            self._queries[query_id] = _Query(part_type_id, answers, deadline)
+            answers = QueryAnswers(request, counts, histories, reports, time.time(), restore)
+            self._queries[query_id] = _Query(part_type_id, answers, deadline, is_partial)
             self.changed.notify()
-        return query_id
+        return QueryProgress(query_id=query_id, is_partial=self._queries[query_id].is_partial)
 
     def _get_query(self, part_type_id: str, query_id: str) -> _Query:
         if (query := self._queries.get(query_id)) is None or query.part_type_id != part_type_id:
@@ -168,6 +177,7 @@ class VerdictQueries:
             "pages": pages,
             "stations": stations,
             "restored_at": answers.restored_at,
+            "is_partial": query.is_partial,
         }
 
     def delete_query(self, part_type_id: str, query_id: str) -> None:

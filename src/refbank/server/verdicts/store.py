@@ -7,19 +7,23 @@ journal/fleet-verdicts.md.
 from __future__ import annotations
 
 import sqlite3
+import zlib
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Literal
 
 import msgspec
 
-from refbank.protocol.verdicts import RETENTION_HOURS, Tally
+from refbank.protocol.verdict_gaps import unite_sessions
+from refbank.protocol.verdicts import HOUR_SECONDS, RETENTION_HOURS, Tally, VerdictSession
 from refbank.server.verdicts.table import CountTable, StationTallies, merge_tables
 
 FILE_NAME = "verdict-counts-1.sqlite"  # 1 is the format version
 BUDGET_BYTES = 4 * 2**30
 HOUR_LIMIT = 2**25  # A row's ID is its part type's number times this, plus its hour.
+_MAX_SESSION_COUNT = 2000  # of one station
+_SESSION_DECODER = msgspec.json.Decoder(VerdictSession)
 _MAX_UNSUMMARIZED_ROW_COUNT = 64  # A smaller table is its own summary.
 _MAX_TRANSFER_BYTES = 2**23
 
@@ -41,6 +45,11 @@ CREATE TABLE IF NOT EXISTS stations (
     number INTEGER, station_id TEXT, first_hour INTEGER NOT NULL, last_hour INTEGER NOT NULL,
     PRIMARY KEY (number, station_id)
 ) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS sessions (
+    number INTEGER, station_id TEXT, session_id TEXT, last_hour INTEGER NOT NULL,
+    checksum INTEGER NOT NULL, encoded BLOB NOT NULL, PRIMARY KEY (number, station_id, session_id)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS active_days (day INTEGER PRIMARY KEY);
 """
 
 
@@ -53,14 +62,10 @@ class StoredHour(msgspec.Struct, frozen=True, array_like=True):
     details: bytes | None  # by series and version; None once the budget has removed them
 
 
-class StationHours(NamedTuple):
+class StationHistory(msgspec.Struct, frozen=True, array_like=True):
     first_hour: int  # with verdicts; HOUR_LIMIT without any
     last_hour: int  # in which it was active
-
-
-def get_retained_hours(current_hour: int) -> range:
-    """Whole days expire, so that the nodes seldom disagree. A station's clock may be ahead."""
-    return range((current_hour - RETENTION_HOURS) // 24 * 24, current_hour + RETENTION_HOURS)
+    sessions: list[VerdictSession] = []  # oldest first; none before release 0.7.0
 
 
 def _encode_hour(hour: int, table: CountTable) -> StoredHour:
@@ -144,11 +149,41 @@ class CountStore:
             ((number, station_id, first_hour, last_hour) for station_id in station_ids),
         )
 
+    def _read_sessions(self, number: int, station_id: str) -> list[VerdictSession]:
+        statement = "SELECT encoded FROM sessions WHERE number = ? AND station_id = ?"
+        rows = self._execute(statement, (number, station_id))
+        return unite_sessions(_SESSION_DECODER.decode(encoded) for (encoded,) in rows)
+
+    def _add_sessions(
+        self, number: int, station_id: str, sessions: Iterable[VerdictSession]
+    ) -> None:
+        statement = (
+            "SELECT encoded FROM sessions WHERE (number, station_id, session_id) = (?, ?, ?)"
+        )
+        for session in sessions:
+            key = (number, station_id, session.session_id)
+            old = [_SESSION_DECODER.decode(row[0]) for row in self._execute(statement, key)]
+            if (new := unite_sessions([*old, session])) != old:
+                encoded, hour = msgspec.json.encode(new[0]), new[0].reported_at // HOUR_SECONDS
+                values = (*key, int(hour), zlib.crc32(encoded), encoded)
+                self._execute("REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?)", values)
+
+    def find_first_hour(self, current_hour: int) -> int:
+        """Return the first retained hour. Whole days expire, so that the nodes seldom disagree.
+
+        It is also before the last 90 days on which stations have reported, so that a wrong clock
+        deletes one day's counts at most.
+        """
+        statement = "SELECT day FROM active_days ORDER BY day DESC LIMIT 1 OFFSET ?"
+        (day,) = self._execute(statement, (RETENTION_HOURS // 24,)).fetchone() or (0,)
+        return 24 * max(min(int(day), (current_hour - RETENTION_HOURS) // 24), 0)
+
     def add_tallies(self, items: Iterable[StationTallies], current_hour: int) -> None:
         """Also record each station as active in `current_hour`."""
         groups = defaultdict[tuple[int, int], list[tuple[StationTallies, Tally]]](list)
-        retained_hours = get_retained_hours(current_hour)
         with self._connection:
+            self._execute("INSERT OR IGNORE INTO active_days VALUES (?)", (current_hour // 24,))
+            retained_hours = range(self.find_first_hour(current_hour), HOUR_LIMIT)
             for item in items:
                 number = self._add_part_type(item.part_type_id)
                 first_hour = HOUR_LIMIT
@@ -157,6 +192,7 @@ class CountStore:
                         groups[number, tally.hour].append((item, tally))
                         first_hour = min(first_hour, tally.hour)
                 self._add_stations(number, [item.station_id], first_hour, current_hour)
+                self._add_sessions(number, item.station_id, item.sessions)
             for (number, hour), tallies in groups.items():
                 self._merge_table(number, hour, CountTable.from_tallies(tallies))
 
@@ -198,10 +234,41 @@ class CountStore:
         number = self._get_number(part_type_id)
         yield from self._select_hours(f"coalesce({column}, details)", number, hours, "DESC")
 
-    def read_station_hours(self, part_type_id: str) -> dict[str, StationHours]:
+    def read_station_checksums(self, part_type_id: str) -> dict[str, int]:
+        rows = self._execute(
+            "SELECT station_id, first_hour, stations.last_hour, sum(checksum) FROM stations "
+            "LEFT JOIN sessions USING (number, station_id) WHERE number = ? GROUP BY station_id",
+            (self._get_number(part_type_id),),
+        )
+        return {row[0]: zlib.crc32(msgspec.json.encode(row)) for row in rows}
+
+    def summarize_station_checksums(self) -> dict[str, int]:
+        """Return one for each part type ID."""
+        keys = self.read_part_type_checksums()
+        return {key: sum(self.read_station_checksums(key).values()) for key in keys}
+
+    def read_stations(
+        self, part_type_id: str, known_checksums: Mapping[str, int] | None = None
+    ) -> dict[str, StationHistory]:
+        """Return those that differ from `known_checksums`."""
+        number, checksums = (
+            self._get_number(part_type_id),
+            self.read_station_checksums(part_type_id),
+        )
         statement = "SELECT station_id, first_hour, last_hour FROM stations WHERE number = ?"
-        rows = self._execute(statement, (self._get_number(part_type_id),))
-        return {station_id: StationHours(*hours) for station_id, *hours in rows}
+        return {
+            key: StationHistory(first_hour, last_hour, self._read_sessions(number, key))
+            for key, first_hour, last_hour in self._execute(statement, (number,)).fetchall()
+            if checksums[key] != (known_checksums or {}).get(key)
+        }
+
+    def add_stations(self, part_type_id: str, copies: Mapping[str, StationHistory]) -> None:
+        """Unite another node's stations with this one's."""
+        with self._connection:
+            number = self._add_part_type(part_type_id)
+            for station_id, history in copies.items():
+                self._add_stations(number, [station_id], history.first_hour, history.last_hour)
+                self._add_sessions(number, station_id, history.sessions)
 
     def _delete_hours(self, number: int, stop_hour: int) -> None:
         rows = self._select_hours("checksum", number, range(stop_hour)).fetchall()
@@ -217,23 +284,38 @@ class CountStore:
         self._connection.executemany("DELETE FROM hours WHERE row_id = ?", (r[:1] for r in rows))
         self._connection.executemany("INSERT INTO hours VALUES (?, ?, ?, ?, ?, NULL)", rows)
 
+    def _delete_excess_sessions(self) -> None:
+        statement = "SELECT number, station_id FROM sessions GROUP BY 1, 2 HAVING count(*) > ?"
+        self._connection.executemany(
+            "DELETE FROM sessions WHERE (number, station_id, session_id) IN (SELECT number, "
+            "station_id, session_id FROM sessions WHERE (number, station_id) = (?, ?) "
+            f"ORDER BY last_hour DESC, session_id LIMIT -1 OFFSET {_MAX_SESSION_COUNT})",
+            self._execute(statement, (_MAX_SESSION_COUNT,)).fetchall(),
+        )
+
     def count_used_bytes(self) -> int:
         statement = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return int(self._execute(statement).fetchone()[0])
 
-    def delete_expired(self, retained_hours: range, deleted_ids: Collection[str]) -> None:
+    def delete_expired(self, current_hour: int, deleted_ids: Collection[str]) -> None:
         """Above the budget, the oldest days lose their details, and then their summaries."""
         numbers = dict(self._execute("SELECT part_type_id, number FROM part_types"))
+        first_hour = self.find_first_hour(current_hour)
         with self._connection:
             for part_type_id, number in numbers.items():
                 is_deleted = part_type_id in deleted_ids
-                stop_hour = HOUR_LIMIT if is_deleted else retained_hours.start
+                stop_hour = HOUR_LIMIT if is_deleted else first_hour
                 self._delete_hours(number, stop_hour)
-                statement = "DELETE FROM stations WHERE number = ? AND last_hour < ?"
-                self._execute(statement, (number, stop_hour))
+                for table in ("stations", "sessions"):
+                    statement = f"DELETE FROM {table} WHERE number = ? AND last_hour < ?"
+                    self._execute(statement, (number, stop_hour))
                 if is_deleted:
                     self._execute("DELETE FROM part_types WHERE number = ?", (number,))
-        days = retained_hours[: RETENTION_HOURS - 24 : 24]
+            self._delete_excess_sessions()
+        if self.count_used_bytes() <= self._budget_bytes:
+            return
+        statement = f"SELECT DISTINCT row_id % {HOUR_LIMIT} / 24 * 24 FROM hours ORDER BY 1"
+        days = [start for (start,) in self._execute(statement) if start + 48 <= current_hour]
         for deletes_summaries, start in ((flag, day) for flag in (False, True) for day in days):
             if self.count_used_bytes() <= self._budget_bytes:
                 return

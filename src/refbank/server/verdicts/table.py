@@ -11,7 +11,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from refbank.protocol.verdicts import COUNTER_COUNT, OUTCOMES, GroupKey, Tally
+from refbank.protocol.verdicts import COUNTER_COUNT, OUTCOMES, GroupKey, Tally, VerdictSession
 
 Source = tuple[str, int, str]  # the station ID, the series ID and the site
 Integers = NDArray[np.int64]
@@ -22,6 +22,7 @@ class StationTallies(msgspec.Struct, frozen=True, array_like=True):
     station_id: str
     site: str
     tallies: Sequence[Tally]
+    sessions: Sequence[VerdictSession] = ()  # Release 0.6.0 ignores them.
 
 
 class _EncodedTable(msgspec.Struct, array_like=True):

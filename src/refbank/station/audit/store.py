@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -11,9 +11,17 @@ import msgspec
 
 from refbank.errors import InvalidInputError, UnavailableError
 from refbank.formats import check_format_version
-from refbank.protocol.verdicts import MAX_TALLY_COUNT, Tally, TallyBatch, TrailExtent, VerdictFilter
+from refbank.protocol.verdicts import (
+    MAX_TALLY_COUNT,
+    Tally,
+    TallyBatch,
+    TrailExtent,
+    VerdictFilter,
+    VerdictRange,
+    unite_tallies,
+)
 from refbank.station.audit.records import VerdictRecord
-from refbank.station.audit.tallies import TallyCounter
+from refbank.station.audit.sessions import NumberedVerdict, extend_ranges
 from refbank.station.sqlite_reads import confirm_corruption, read_database
 
 AUDIT_FILE_NAME = "audit.sqlite"
@@ -34,14 +42,22 @@ CREATE TABLE verdicts (record_id INTEGER PRIMARY KEY, part_id TEXT, record TEXT 
 CREATE INDEX verdicts_by_part_id ON verdicts (part_id) WHERE part_id IS NOT NULL;
 PRAGMA user_version = {AUDIT_FORMAT_VERSION};
 """
-# The tallies that the cluster may lack. Release 0.5.0 ignores this table.
-_TALLY_SCHEMA = (
-    "CREATE TABLE IF NOT EXISTS tallies (sequence INTEGER PRIMARY KEY, tally BLOB NOT NULL)"
-)
+# The tallies that the cluster may lack, and the stored verdicts of each session.
+_ADDED_SCHEMA = """
+CREATE TABLE IF NOT EXISTS tallies (sequence INTEGER PRIMARY KEY, tally BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS ranges (
+    session_id TEXT PRIMARY KEY, last_record_id INTEGER NOT NULL, encoded BLOB NOT NULL
+) WITHOUT ROWID;
+"""
+_MAX_RANGE_COUNT = 20_000  # that an answer has
 
 
 def _read_pragma(connection: sqlite3.Connection, name: str) -> int:
     return int(connection.execute(f"PRAGMA {name}").fetchone()[0])
+
+
+def _decode_ranges(rows: Iterable[tuple[str, bytes]]) -> dict[str, VerdictRange]:
+    return {key: msgspec.json.decode(encoded, type=VerdictRange) for key, encoded in rows}
 
 
 class AuditWriter:
@@ -51,10 +67,7 @@ class AuditWriter:
         self, path: Path, part_type: str, budget_bytes: int, last_sequence: int = 0
     ) -> None:
         """Its tallies get sequences above `last_sequence`."""
-        self._counter, self._max_tally_count = (
-            TallyCounter(),
-            budget_bytes // _BUDGET_BYTES_PER_TALLY,
-        )
+        self._max_tally_count = budget_bytes // _BUDGET_BYTES_PER_TALLY
         self._newest_key: tuple[int, int, int] | None = None  # of the tally with `last_sequence`
         log_bytes = min(budget_bytes // 8, _MAX_LOG_BYTES)
         # The rest is for the log, which the last transaction before a checkpoint overfills.
@@ -74,7 +87,7 @@ class AuditWriter:
                     connection.execute("INSERT INTO properties VALUES (?)", (part_type,))
             found_version = _read_pragma(connection, "user_version")
             check_format_version(found_version, AUDIT_FORMAT_VERSION, str(path))
-            connection.execute(_TALLY_SCHEMA)
+            connection.executescript(_ADDED_SCHEMA)
             statement = "SELECT count(*), coalesce(max(sequence), 0) FROM tallies"
             self._tally_count, stored_sequence = connection.execute(statement).fetchone()
             self.last_sequence: int = max(last_sequence, stored_sequence)
@@ -105,23 +118,45 @@ class AuditWriter:
         if self._tally_count > self._max_tally_count:
             self._delete_tallies("sequence = (SELECT min(sequence) FROM tallies)")
 
-    def append_records(self, records: Sequence[VerdictRecord], confirmed_sequence: int = 0) -> None:
-        """Store and count `records` durably, and evict the oldest ones beyond the budget.
+    def _read_ranges(self, session_ids: set[str]) -> dict[str, VerdictRange]:
+        statement = "SELECT session_id, encoded FROM ranges WHERE session_id = ?"
+        return _decode_ranges(
+            row for key in session_ids for row in self._connection.execute(statement, (key,))
+        )
+
+    def _evict_records(self) -> None:
+        oldest = "(SELECT min(record_id) FROM verdicts)"
+        while self._count_used_pages() > self._max_page_count:
+            statement = f"DELETE FROM verdicts WHERE record_id < {oldest} + ?"
+            if self._connection.execute(statement, (_EVICTION_ROW_COUNT,)).rowcount == 0:
+                break
+            self._connection.execute(f"DELETE FROM ranges WHERE last_record_id < {oldest}")
+
+    def append_records(
+        self, verdicts: Sequence[NumberedVerdict], confirmed_sequence: int = 0
+    ) -> None:
+        """Store the new `verdicts` durably, and evict the oldest ones beyond the budget.
 
         After an error, the writer must be closed.
         """
-        rows = [(record.part_id, msgspec.json.encode(record).decode()) for record in records]
         with self._connection as connection:
+            ranges = self._read_ranges({verdict.session_id for verdict in verdicts})
+            verdicts = [
+                item
+                for item in verdicts
+                if item.session_id not in ranges
+                or item.number > ranges[item.session_id].last_number
+            ]
+            rows = [(v.record.part_id, msgspec.json.encode(v.record).decode()) for v in verdicts]
             connection.executemany("INSERT INTO verdicts VALUES (NULL, ?, ?)", rows)
-            self._delete_tallies("sequence <= ?", confirmed_sequence)
-            for tally in self._counter.add_records(records):
-                self._store_tally(tally)
-            statement = (
-                "DELETE FROM verdicts WHERE record_id < (SELECT min(record_id) FROM verdicts) + ?"
+            connection.executemany(
+                "REPLACE INTO ranges SELECT ?, max(record_id), ? FROM verdicts",
+                [(k, msgspec.json.encode(r)) for k, r in extend_ranges(ranges, verdicts).items()],
             )
-            while self._count_used_pages() > self._max_page_count:
-                if connection.execute(statement, (_EVICTION_ROW_COUNT,)).rowcount == 0:
-                    break
+            self._delete_tallies("sequence <= ?", confirmed_sequence)
+            for tally in unite_tallies(item.tally for item in verdicts if item.tally):
+                self._store_tally(tally)
+            self._evict_records()
 
 
 def _run_query(path: Path, statement: str, *parameters: object) -> list[Any]:
@@ -160,6 +195,17 @@ def read_id_range(path: Path) -> range:
     return range(first or 1, (last or 0) + 1)
 
 
+def _has_table(path: Path, name: str) -> bool:
+    return bool(_run_query(path, "SELECT name FROM sqlite_master WHERE name = ?", name))
+
+
+def read_ranges(path: Path) -> dict[str, VerdictRange]:
+    """Return by session ID what was stored, of the sessions that are not wholly evicted."""
+    statement = "SELECT session_id, encoded FROM ranges ORDER BY last_record_id DESC LIMIT ?"
+    has_table = _has_table(path, "ranges")
+    return _decode_ranges(_run_query(path, statement, _MAX_RANGE_COUNT) if has_table else ())
+
+
 def read_extent(path: Path) -> TrailExtent:
     statement = (
         "SELECT json_extract(record, '$.version') AS version FROM verdicts "
@@ -173,10 +219,7 @@ def read_extent(path: Path) -> TrailExtent:
     )
 
 
-def read_matching_records(
-    path: Path, selection: VerdictFilter, id_range: range, limit: int
-) -> list[NumberedRecord]:
-    """Return up to `limit` records, newest first. Some may be just outside the time range."""
+def _create_condition(selection: VerdictFilter, id_range: range) -> tuple[str, list[object]]:
     since, until = selection.since, selection.until
     conditions = {
         "record_id >= ?": id_range.start,
@@ -188,16 +231,28 @@ def read_matching_records(
         "json_extract(record, '$.inspected_at') < ?": until and until + _TIME_MARGIN_SECONDS,
     }
     used = {condition: value for condition, value in conditions.items() if value is not None}
+    return " AND ".join(used), list(used.values())
+
+
+def count_matching_records(path: Path, selection: VerdictFilter, id_range: range) -> int:
+    condition, values = _create_condition(selection, id_range)
+    return int(_run_query(path, f"SELECT count(*) FROM verdicts WHERE {condition}", *values)[0][0])
+
+
+def read_matching_records(
+    path: Path, selection: VerdictFilter, id_range: range, limit: int
+) -> list[NumberedRecord]:
+    """Return up to `limit` records, newest first. Some may be just outside the time range."""
+    condition, values = _create_condition(selection, id_range)
     statement = (
-        f"SELECT record_id, record FROM verdicts WHERE {' AND '.join(used)} "
-        "ORDER BY record_id DESC LIMIT ?"
+        f"SELECT record_id, record FROM verdicts WHERE {condition} ORDER BY record_id DESC LIMIT ?"
     )
-    rows = _run_query(path, statement, *used.values(), limit)
+    rows = _run_query(path, statement, *values, limit)
     return [(number, msgspec.json.decode(text, type=VerdictRecord)) for number, text in rows]
 
 
 def read_tallies(path: Path, after_sequence: int) -> TallyBatch | None:
-    if not _run_query(path, "SELECT name FROM sqlite_master WHERE name = 'tallies'"):
+    if not _has_table(path, "tallies"):
         return None
     statement = "SELECT sequence, tally FROM tallies WHERE sequence > ? ORDER BY sequence LIMIT ?"
     rows = _run_query(path, statement, after_sequence, MAX_TALLY_COUNT)

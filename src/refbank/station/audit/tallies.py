@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import secrets
-from collections.abc import Iterable
 
 from refbank.protocol.verdicts import (
     COUNTER_COUNT,
@@ -27,19 +26,16 @@ class TallyCounter:
         self._hour, self._series_id = -1, 0
         self._counters: dict[int, list[int]] = {}  # by version
 
-    def add_records(self, records: Iterable[VerdictRecord]) -> list[Tally]:
-        """Return the tallies that have changed."""
-        changed = {}
-        for record in records:
-            if not 0 <= record.inspected_at <= _MAX_UNIX_SECONDS:
-                continue
-            if (hour := int(record.inspected_at // HOUR_SECONDS)) != self._hour:
-                self._hour, self._series_id, self._counters = hour, secrets.randbits(32), {}
-            version, score, threshold = record.version or 0, record.score, record.threshold
-            counters = self._counters.setdefault(version, [0] * COUNTER_COUNT)
-            counters[OUTCOMES.index(record.outcome)] += 1
-            if record.outcome != "not_inspected" and score is not None and threshold is not None:
-                bin_index = sum(score > edge * threshold for edge in SCORE_RATIO_EDGES)
-                counters[len(OUTCOMES) + bin_index] += 1
-            changed[hour, self._series_id, version] = counters
-        return [Tally(*key, tuple(counters)) for key, counters in changed.items()]
+    def add_record(self, record: VerdictRecord, inspected_at: float) -> Tally | None:
+        """Count `record` at `inspected_at`, and return the tally that has changed."""
+        if not 0 <= inspected_at <= _MAX_UNIX_SECONDS:
+            return None
+        if (hour := int(inspected_at // HOUR_SECONDS)) != self._hour:
+            self._hour, self._series_id, self._counters = hour, secrets.randbits(32), {}
+        version, score, threshold = record.version or 0, record.score, record.threshold
+        counters = self._counters.setdefault(version, [0] * COUNTER_COUNT)
+        counters[OUTCOMES.index(record.outcome)] += 1
+        if record.outcome != "not_inspected" and score is not None and threshold is not None:
+            bin_index = sum(score > edge * threshold for edge in SCORE_RATIO_EDGES)
+            counters[len(OUTCOMES) + bin_index] += 1
+        return Tally(hour, self._series_id, version, tuple(counters))

@@ -17,16 +17,36 @@ import msgspec
 
 from refbank.errors import InvalidInputError, RefbankError
 from refbank.forks import run_sqlite_call
-from refbank.protocol.verdicts import TallyBatch, TrailExtent, VerdictFilter
-from refbank.station.audit.crash_log import CrashLog, read_unstored_records
-from refbank.station.audit.listing import VerdictPage, read_page, scan_records
+from refbank.protocol.verdicts import (
+    MAX_REPORTED_SESSION_COUNT,
+    MAX_TALLY_COUNT,
+    TallyBatch,
+    TrailExtent,
+    VerdictFilter,
+    VerdictSession,
+    unite_tallies,
+)
+from refbank.station.audit.crash_log import CrashLog, compute_log_bytes, read_unstored_verdicts
+from refbank.station.audit.listing import (
+    VerdictPage,
+    create_extent,
+    describe_page_gap,
+    read_page,
+    scan_records,
+)
 from refbank.station.audit.records import VerdictRecord
+from refbank.station.audit.sessions import (
+    SESSIONS_FILE_BYTES,
+    NumberedVerdict,
+    VerdictNumberer,
+    read_sessions,
+    write_sessions,
+)
 from refbank.station.audit.store import (
     AUDIT_FILE_NAME,
     MIN_BUDGET_BYTES,
     AuditWriter,
     NumberedRecord,
-    read_extent,
     read_tallies,
 )
 from refbank.station.disk_worker import DiskWorker, StalledDiskError
@@ -54,17 +74,24 @@ class AuditTrail:
                 f"audit_budget_bytes={budget_bytes}; expected at least {MIN_BUDGET_BYTES}"
             )
         self._path, self._part_type = directory / AUDIT_FILE_NAME, part_type
-        self._budget_bytes = int(budget_bytes)
+        log_bytes = compute_log_bytes(int(budget_bytes))
+        self._budget_bytes = int(budget_bytes) - log_bytes - SESSIONS_FILE_BYTES
         self._writer: AuditWriter | None = None
-        self._queue = collections.deque(read_unstored_records(directory))
-        self._crash_log = CrashLog(directory, len(self._queue))
+        self._queue = collections.deque(read_unstored_verdicts(directory))
+        self._crash_log = CrashLog(directory, len(self._queue), log_bytes)
+        sessions = []
+        with contextlib.suppress(OSError):
+            sessions = read_sessions(directory, has_ended=True)
+        self._numberer, self._written_sessions = VerdictNumberer(sessions), sessions
         self._log_writer = DiskWorker("log a verdict")
         self._changed, self._is_stopping = InterruptibleCondition(), False
         self._stored_count, self._process_id = 0, os.getpid()
         self._last_sequence = self._confirmed_sequence = 0  # of the tallies
-        self._reported_count = 0  # `_stored_count` at the last `read_tallies`
+        self._added_count = 0
+        self._reported_count = -len(self._queue)  # `_added_count` at the last `read_tallies`
         self.dropped_count = 0  # records that found the queue full
         self.error: str | None = None  # why the last write failed
+        self._write_sessions(is_closed=False)
         self._thread = threading.Thread(target=self._run_loop, name="refbank-audit", daemon=True)
         self._thread.start()
 
@@ -75,9 +102,15 @@ class AuditTrail:
             self._changed.notify_all()
         self._thread.join()
         self._log_writer.shutdown()
-        self._crash_log.close()
-        if not self._queue:
-            self._crash_log.delete_files()
+        self._crash_log.close(keeps_lines=bool(self._queue))
+        self._write_sessions(is_closed=True)
+
+    def _write_sessions(self, *, is_closed: bool) -> None:
+        with self._changed:
+            sessions = self._numberer.list_sessions(is_closed=is_closed)
+        if sessions != self._written_sessions:
+            write_sessions(self._path.parent, sessions)
+            self._written_sessions = sessions
 
     def add_record(self, record: VerdictRecord) -> None:
         """Return once the operating system has the record. Never waits for a sync."""
@@ -85,23 +118,25 @@ class AuditTrail:
         if self._is_stopping or os.getpid() != self._process_id:
             return
         with self._changed:
+            verdict = self._numberer.number_verdict(record)
+            self._added_count += 1
             if len(self._queue) >= _MAX_QUEUED_COUNT:
                 self.dropped_count += 1
                 return
-            self._queue.append(record)
-            number = self._stored_count + len(self._queue)
+            self._queue.append(verdict)
+            index = self._stored_count + len(self._queue)
         try:
             # RuntimeError: another thread has closed the trail.
             with contextlib.suppress(OSError, StalledDiskError, RuntimeError):
                 self._log_writer.run_operation(
-                    lambda: self._crash_log.append_record(record, number, self._stored_count),
+                    lambda: self._crash_log.append_record(verdict, index, self._stored_count),
                     _APPEND_TIMEOUT_SECONDS,
                 )
         finally:
             with self._changed:  # Only now, so that the append does not compete with the sync.
                 self._changed.notify_all()
 
-    def _flush_queue(self, timeout_seconds: float) -> list[VerdictRecord]:
+    def _flush_queue(self, timeout_seconds: float) -> list[NumberedVerdict]:
         """Wait until the queued records are stored, and return those that are queued then."""
         with self._changed:
             expected_count = self._stored_count + len(self._queue)
@@ -113,28 +148,45 @@ class AuditTrail:
     def list_records(
         self, selection: VerdictFilter, limit: int, cursor: int | None = None
     ) -> VerdictPage:
-        queued = self._flush_queue(_FLUSH_TIMEOUT_SECONDS)
-        return read_page(self._path.parent, selection, limit, cursor, queued)
+        queued = [verdict.record for verdict in self._flush_queue(_FLUSH_TIMEOUT_SECONDS)]
+        page = read_page(self._path.parent, selection, limit, cursor, queued)
+        page.gap = describe_page_gap(page, selection, self.read_extent())
+        return page
 
     def scan_records(
         self, selection: VerdictFilter, batch_size: int
     ) -> Iterator[list[NumberedRecord]]:
-        queued = self._flush_queue(_FLUSH_TIMEOUT_SECONDS)
+        queued = [verdict.record for verdict in self._flush_queue(_FLUSH_TIMEOUT_SECONDS)]
         return scan_records(self._path.parent, selection, batch_size, None, queued)
 
     def read_extent(self) -> TrailExtent:
-        return msgspec.structs.replace(read_extent(self._path), dropped_count=self.dropped_count)
+        with self._changed:
+            sessions, queued = self._numberer.list_sessions(is_closed=False), list(self._queue)
+        extent = create_extent(self._path.parent, sessions, queued)
+        return msgspec.structs.replace(extent, dropped_count=self.dropped_count)
 
     def has_unreported_records(self) -> bool:
-        return self._stored_count + len(self._queue) > self._reported_count
+        return self._added_count > self._reported_count
 
     def read_tallies(self) -> TallyBatch | None:
-        """Return the oldest unconfirmed tallies, or None if there are none or the disk fails."""
-        self._flush_queue(_REPORT_FLUSH_TIMEOUT_SECONDS)
-        self._reported_count = self._stored_count
+        """Return the oldest unconfirmed tallies and the newest unstored ones, or None."""
+        self._reported_count, batch = self._added_count, None
+        queued = self._flush_queue(_REPORT_FLUSH_TIMEOUT_SECONDS)
         with contextlib.suppress(RefbankError, OSError, msgspec.DecodeError):
-            return read_tallies(self._path, self._confirmed_sequence)
-        return None
+            batch = read_tallies(self._path, self._confirmed_sequence)
+        if unstored := unite_tallies(verdict.tally for verdict in queued if verdict.tally):
+            newest = tuple(unstored[-MAX_TALLY_COUNT:])
+            return msgspec.structs.replace(batch or TallyBatch(0, ()), unstored_tallies=newest)
+        return batch
+
+    def list_reported_sessions(self, *, is_closed: bool) -> tuple[VerdictSession, ...]:
+        with self._changed:
+            sessions = self._numberer.list_sessions(is_closed=is_closed)
+        return tuple(sessions[-MAX_REPORTED_SESSION_COUNT:])
+
+    def record_cluster_time(self, cluster_time: float) -> None:
+        with self._changed:
+            self._numberer.record_cluster_time(cluster_time)
 
     def confirm_tallies(self, sequence: int) -> None:
         self._confirmed_sequence = max(self._confirmed_sequence, sequence)
@@ -153,7 +205,7 @@ class AuditTrail:
                 path.replace(f"{target}{suffix}")
         logger.error("%s was corrupt, and is now %s", self._path, target.name)
 
-    def _write_records(self, records: list[VerdictRecord]) -> None:
+    def _write_records(self, records: list[NumberedVerdict]) -> None:
         try:
             if self._writer is None:
                 self._writer = run_sqlite_call(
@@ -165,7 +217,8 @@ class AuditTrail:
                 )
             run_sqlite_call(self._writer.append_records, records, self._confirmed_sequence)
         except Exception as error:
-            self._close_writer()  # It has counted the records.
+            self._close_writer()
+            self._write_sessions(is_closed=False)  # The verdicts may never be stored.
             code = getattr(error, "sqlite_errorcode", 0) & 0xFF
             if code in _CORRUPTION_CODES and confirm_corruption(self._path):
                 self._rename_corrupt_files()

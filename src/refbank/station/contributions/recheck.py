@@ -62,6 +62,10 @@ def invalidate_covers(
                 # `vector_id` stays, so that a later removal of that row ends the deferral.
                 coverage["distance"][is_stale] = np.inf
                 reference_set.write_coverage(segment)
+        if is_lost:
+            reference_set.evicted_covers.delete_covers()
+        elif removed_ranges:
+            reference_set.evicted_covers.remove_covers(removed_ranges)
         properties.checked_version = head.version if head else 0
         properties.cluster = cluster
         # Rounded like the stored distances, so that comparisons agree in either precision.

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import enum
 import secrets
 import time
@@ -12,15 +13,19 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from refbank.coreset import select_greedy
 from refbank.errors import InvalidInputError, NotFoundError, OverloadedError
 from refbank.protocol.origins import Approval
 from refbank.station.contributions.budgets import Budgets
+from refbank.station.contributions.evicted_covers import EvictedCovers
 from refbank.station.database import Database
 from refbank.system.priority import iterate_between_live_parts, yield_to_live_parts
-from refbank.vectors import Vectors, convert_to_rows
+from refbank.vectors import VectorIds, Vectors, convert_to_rows
 
 _SEGMENT_BYTES = 4 * 2**20
 _SEGMENT_OVERHEAD_BYTES = 16 * 2**10  # partly filled pages and the rows of the tables
+# Of an evicted segment, so that each eviction frees space, and its selection is quick.
+_MAX_KEPT_SHARE, _MAX_KEPT_COUNT = 0.5, 1024
 _COVERAGE_DTYPE = np.dtype(
     [
         ("distance", "<f4"),
@@ -63,7 +68,7 @@ class PatchState(enum.IntEnum):
 
 @dataclass(kw_only=True)
 class Segment:
-    """Consecutive patches of one approval batch."""
+    """Consecutive patches of one approval batch, or those that their eviction has kept."""
 
     array_id: int
     batch_id: int
@@ -91,6 +96,7 @@ class ReferenceSet:
 
     def __init__(self, database: Database, budgets: Budgets) -> None:
         self._database, self._budgets = database, budgets
+        self.evicted_covers = EvictedCovers(database)
         self.last_batch_id_at_open = self.read_last_batch_id()
         if not database.read_properties().has_listed_incomplete_batches:
             self._list_earlier_quarantines()
@@ -176,6 +182,8 @@ class ReferenceSet:
                     )
             statement = f"INSERT OR IGNORE INTO segment_digests {_SEGMENT_DIGESTS_QUERY}"
             self._database.run_query(statement, batch_id)
+            for earlier_id in self.list_repeated_batch_ids(batch_id):
+                self.evicted_covers.dismiss_batch(earlier_id)
         return batch_id
 
     def list_repeated_batch_ids(self, batch_id: int) -> list[int]:
@@ -216,8 +224,10 @@ class ReferenceSet:
         self, batch_id: int, array_id: int, row_indices: NDArray[np.intp]
     ) -> PatchOrigins:
         """Return the origins of some rows of a segment, which may be evicted."""
+        if (kept := self.evicted_covers.read_patch_indices(array_id)) is not None and len(kept):
+            return create_patch_origins(batch_id, kept[row_indices])
         statement = "SELECT first_array_id FROM approvals WHERE batch_id = ?"
-        if not (rows := self._database.run_query(statement, batch_id)):
+        if kept is not None or not (rows := self._database.run_query(statement, batch_id)):
             return create_patch_origins(batch_id, np.full(len(row_indices), UNKNOWN_PATCH_INDEX))
         segment_size = _SEGMENT_BYTES // (4 * (self._database.read_properties().dimension or 1))
         return create_patch_origins(batch_id, (array_id - rows[0][0]) * segment_size + row_indices)
@@ -238,37 +248,97 @@ class ReferenceSet:
     def evict_segments(self, byte_count: int) -> bool:
         """Free `byte_count` bytes of the budget if possible, and return whether it was.
 
-        Only summarized segments without waiting patches are evicted, oldest first. Their approval
-        records stay, since uploads and withdrawals name them. Until a withdrawal's first copy
-        search, its batch stays too, and so do later ones, whose cover may be a copy.
+        Only summarized segments without waiting patches are evicted, oldest first, and the thinned
+        ones last. Their approval records stay, since uploads and withdrawals name them. Until a
+        withdrawal's first copy search, its batch stays too, and so do later ones, whose cover may
+        be a copy.
         """
-        database = self._database
-        limit_bytes = self._budgets.compute_disk_budget_bytes() - byte_count
-        if database.count_used_bytes() <= limit_bytes:
+        database, budget_bytes = self._database, self._budgets.compute_disk_budget_bytes()
+        if database.count_used_bytes() <= (limit_bytes := budget_bytes - byte_count):
             return True
         with database.update_properties() as properties:
-            for array_id, residual_radius in database.run_query(
+            rows = database.run_query(
                 "WITH pending AS (SELECT * FROM withdrawals WHERE NOT has_marked_copies) "
-                "SELECT array_id, residual_radius FROM segments "
+                "SELECT array_id, residual_radius, "
+                "array_id IN (SELECT array_id FROM thinned_segments) FROM segments "
                 "WHERE residual_radius IS NOT NULL AND waiting_count = 0 AND NOT EXISTS ("
                 "SELECT 1 FROM pending WHERE segments.batch_id = pending.batch_id "
                 "OR segments.batch_id > last_batch_id) ORDER BY array_id"
-            ):
+            )
+            thinned_ids = collections.deque(key for key, _, is_thinned in rows if is_thinned)
+            for array_id, radius in (row[:2] for row in rows if not row[2]):
                 if database.count_used_bytes() <= limit_bytes:
                     break
-                self._delete_segment(array_id)
-                properties.discarded_radius = max(properties.discarded_radius, residual_radius)
+                thinned_ids += self._thin_segment(array_id, radius, properties.filter_threshold)
+                properties.discarded_radius = max(properties.discarded_radius, radius)
+            while thinned_ids and (
+                database.count_used_bytes() > limit_bytes
+                or self.evicted_covers.has_excess_segments(budget_bytes)
+            ):
+                radius = self._delete_thinned_segment(
+                    thinned_ids.popleft(), properties.filter_threshold
+                )
+                properties.discarded_radius = max(properties.discarded_radius, radius)
+            self.evicted_covers.delete_excess_rows(budget_bytes)
             database.run_query(
                 "DELETE FROM batches "
                 "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
             )
             for table in ("batch_digests", "unchecked_batches"):
                 database.run_query(
-                    f"DELETE FROM {table} WHERE batch_id NOT IN (SELECT batch_id FROM segments)"
+                    f"DELETE FROM {table} WHERE batch_id NOT IN (SELECT batch_id FROM segments "
+                    "WHERE array_id NOT IN (SELECT array_id FROM thinned_segments))"
                 )
             return database.count_used_bytes() <= limit_bytes
 
+    def _find_unrepresented(
+        self, segment: Segment, threshold: float
+    ) -> tuple[NDArray[np.intp], VectorIds]:
+        """Return withheld patches and their distinct covers. An own point has the ID -1."""
+        coverage = segment.coverage[indices := segment.find_withheld()]
+        is_own = np.isfinite(coverage["distance"]) & (coverage["distance"] > threshold)
+        cover_ids = np.where(is_own, -1, coverage["vector_id"])
+        is_selected = cover_ids < 0
+        is_selected[np.unique(cover_ids, return_index=True)[1]] = True
+        is_selected &= ~self.evicted_covers.find_represented(cover_ids)
+        return indices[is_selected], cover_ids[is_selected]
+
+    def _thin_segment(self, array_id: int, residual_radius: float, threshold: float) -> list[int]:
+        """Delete the segment, and return the thinned one that replaces it, if there is any."""
+        database, (segment,) = self._database, self.read_segments([array_id])
+        indices, cover_ids = self._find_unrepresented(segment, threshold)
+        count = min(len(indices), int(_MAX_KEPT_SHARE * len(segment.coverage)), _MAX_KEPT_COUNT)
+        patches = self.read_patches(array_id, indices) if count else None
+        self._delete_segment(array_id)
+        self.evicted_covers.add_covers(cover_ids, segment.batch_id, array_id)
+        if patches is None:
+            return []
+        kept = np.sort(select_greedy(patches, count)) if count < len(indices) else np.arange(count)
+        # A running sync may hold the old coverage, so the new segment has another ID.
+        new_id, coverage = database.write_vectors(patches[kept]), segment.coverage[indices[kept]]
+        database.insert_row(
+            "segments", new_id, segment.batch_id, count, 0, residual_radius, segment.scored_version
+        )
+        database.insert_row("coverages", new_id, coverage.tobytes())
+        patch_indices = self.find_origins(segment.batch_id, array_id, indices[kept])["patch_index"]
+        self.evicted_covers.add_segment(
+            new_id, patch_indices, patches[kept].nbytes + coverage.nbytes
+        )
+        self.evicted_covers.add_covers(cover_ids[kept], segment.batch_id, new_id)
+        return [new_id]
+
+    def _delete_thinned_segment(self, array_id: int, threshold: float) -> float:
+        """Return its residual radius. Its covers may have changed since it was thinned."""
+        (segment,) = self.read_segments([array_id])
+        statement = "SELECT residual_radius FROM segments WHERE array_id = ?"
+        residual_radius = float(self._database.run_query(statement, array_id)[0][0])
+        self._delete_segment(array_id)
+        cover_ids = self._find_unrepresented(segment, threshold)[1]
+        self.evicted_covers.add_covers(cover_ids, segment.batch_id, array_id)
+        return residual_radius
+
     def _delete_segment(self, array_id: int) -> None:
+        self.evicted_covers.delete_segment(array_id)
         for table in ("segments", "coverages", "arrays"):
             self._database.run_query(f"DELETE FROM {table} WHERE array_id = ?", array_id)
 
@@ -363,7 +433,7 @@ class ReferenceSet:
 
     def list_incomplete_batch_ids(self) -> list[int]:
         statement = (
-            "SELECT batch_id FROM incomplete_batches "
+            "SELECT batch_id FROM incomplete_batches UNION SELECT batch_id FROM uncovered_batches "
             "EXCEPT SELECT batch_id FROM batches WHERE is_quarantined ORDER BY batch_id"
         )
         return [batch_id for (batch_id,) in self._database.run_query(statement)]
@@ -446,6 +516,9 @@ class ReferenceSet:
                 raise InvalidInputError(
                     f"batch_id={batch_id} is quarantined; approve its patches again to share them"
                 )
+            if batch_id in self.evicted_covers.list_uncovered_batch_ids():
+                self.evicted_covers.dismiss_batch(int(batch_id))
+                return
             if batch_id not in self.list_batch_ids():
                 raise NotFoundError(f"the station stores no batch with batch_id={batch_id!r}")
             self._database.run_query(

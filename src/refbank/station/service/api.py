@@ -41,6 +41,7 @@ from refbank.station.station import Station
 
 MAX_BODY_BYTES = MAX_CONTRIBUTION_BYTES
 CURSOR_HEADER = "Refbank-Next-Cursor"  # absent on the last page of verdicts
+GAP_HEADER = "Refbank-Verdict-Gap"  # why selected verdicts may be missing
 TEMPORARY_PREFIX = "export-"  # of directories in the state directory
 
 
@@ -106,16 +107,17 @@ class StationApi:
         return dataclasses.replace(verdict, distances=None, vector_ids=None, is_upper_bound=None)
 
     async def list_verdicts(self, _: web.Request, query: messages.AuditQuery) -> web.Response:
-        """List the stored verdicts, newest first."""
+        """List the stored verdicts, newest first. The header Refbank-Verdict-Gap names a loss."""
 
         def create_response() -> web.Response:
             options = msgspec.structs.asdict(query)
             is_csv, page = options.pop("format") == "csv", self.station.list_verdicts(**options)
+            headers = {CURSOR_HEADER: page.next_cursor, GAP_HEADER: page.gap}
             return web.Response(
                 body=encode_csv(VerdictRecord, page) if is_csv else msgspec.json.encode(page),
                 content_type="text/csv" if is_csv else "application/json",
                 charset="utf-8" if is_csv else None,
-                headers={CURSOR_HEADER: str(page.next_cursor)} if page.next_cursor else None,
+                headers={name: str(value) for name, value in headers.items() if value},
             )
 
         return await self.threads.run_call(create_response)

@@ -300,7 +300,10 @@ def test_a_colleagues_promotion_does_not_replace_the_candidate(console, page, sh
 
 
 def test_a_suspension_is_shown_beside_the_gate(console, page, shared_cluster, bank):
-    channel = msgspec.to_builtins(bank.get_stable()) | {"is_suspended": True}
+    channel = msgspec.to_builtins(bank.get_stable()) | {
+        "is_suspended": True,
+        "awaits_decisions": True,
+    }
     page.route("**/channels/stable", lambda route: route.fulfill(json=channel))
     console.sign_in(shared_cluster, f"{bank.path}/release", role="reviewer")
     expect(page.locator("main")).to_contain_text("Promotions are suspended.")

@@ -196,6 +196,7 @@ def test_a_waiver_resumes_the_lines_and_unlists_the_station(clientless_line, clu
         wait_for_holders(line, station_count=1, station_ids=("scrapped",))
         version = line.publish_vectors(line.sample_patches(1))
         assert line.client.get_channel(name).version < version
+        assert "until the awaited copies" in run_command(clusters._cluster, "channel", "show", name)
         with pytest.raises(errors.AuthenticationError):
             station._components.bank.client.waive_copies(name)
         output = run_command(clusters._cluster, "cluster", "waive-copies", "--reason", "scrapped")
@@ -393,3 +394,23 @@ def test_a_stale_head_of_an_unknown_epoch_stops_no_station(line):
         statement = read_statement(line.client.get_signed_head(line.part_type))
         station._components._heads.observe_head_epoch(replace(statement, epoch="earlier"))
         wait_for_pass(station, good)
+
+
+def test_a_part_type_that_is_newer_than_the_backup_awaits_its_stations(clientless_line, clusters):
+    line = clientless_line
+    clusters.run_command("backup", "backup")
+    line.part_type += "-later"
+    line.create_part_type()
+    part_type_id = line.client.get_part_type(line.part_type).part_type_id
+    clusters.sync_station("witness", line.sample_patches(20))
+    clusters.sync_station("line")
+
+    clusters.restore_backup("backup")
+    line.client.create_part_type(
+        line.part_type, line.DIMENSION, 100, is_restored=True, restored_id=part_type_id
+    )
+    clusters.sync_station("line")
+    wait_for_holders(line, station_count=1, station_ids=("witness",))
+    (receipt,) = clusters.sync_station("witness")
+    version = line.client.wait_until_published(receipt)
+    wait_until(lambda: line.client.get_channel(line.part_type).version == version)

@@ -52,10 +52,11 @@ def _print_channel(channel: Channel, as_json: bool) -> None:
     if as_json:
         print_json(channel)
         return
+    condition = "it is set again" if channel.awaits_decisions else "the awaited copies arrive"
     print_fields(
         {
             "Part type": channel.part_type,
-            "Policy": channel.policy + ", suspended until it is set again" * channel.is_suspended,
+            "Policy": channel.policy + f", suspended until {condition}" * channel.is_suspended,
             "Stable": channel.version,
             "Latest": channel.head_version,
             "Promoted": format_time(channel.promoted_at),

@@ -116,6 +116,8 @@ class Promoter:
                 "contributions, or undo what has raised the threshold. Otherwise dismiss the "
                 "defects, or run `refbank channel promote` with --override-gate."
             )
+        if state.suspension is not None and state.suspension.is_repeated:
+            return f"{prefix}. It moves once the problem copies_awaited has ended."
         if state.suspension is not None and lag.judged_inputs == self._get_gate_inputs(name):
             cause = "A station shows that the cluster has" if state.suspension.lost_revision else ""
             return (

@@ -339,8 +339,6 @@ class Promotions:
             state = self._apply_presented_head(snapshot.state, head, statement)
             if state == snapshot.state:
                 return
-            if snapshot.state.suspension and not state.suspension:
-                state = await self._apply_policy(archive, snapshot, state)
             await write_state(archive, snapshot, state, recipients=self._list_recipients(archive))
 
     # Decisions

@@ -305,7 +305,7 @@ function createRelease(context, item, channel) {
     channel.promoted_at &&
     `${formatTime(channel.promoted_at)}, ${channel.promoted_by ? `by ${channel.promoted_by}: ${channel.reason}` : "automatically"}`;
   const suspension =
-    channel.is_suspended &&
+    channel.awaits_decisions &&
     createCallout(
       "bad",
       createElement("b", {}, "Promotions are suspended. "),

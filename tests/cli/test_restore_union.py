@@ -518,3 +518,19 @@ def test_a_recovery_keeps_an_unused_enrollment_and_a_known_use(cli, site):
     cli.read_text("restore", "backup", "--decisions-only")
     assert "used" in enroll_station(used, "second").get_error_line()
     assert enroll_station(unused, "third").exit_code == 0
+
+
+def test_a_restore_names_the_old_disks_that_alone_can_have_a_decision(cli, site):
+    site.start_cluster(nodes=[NodeSpec()] * 3)
+    site.create_bank()
+    receipt = site.publish_rows(1)
+    cli.read_text("backup", "backup")
+    site.wait_for_catalog(lambda catalog: "door" in catalog.part_types)
+    site.cluster.stop_node(0)
+    site.client.retract_contribution("door", receipt.contribution_id, reason="a crack")
+    site.start_cluster()
+    result = cli.run_command("restore", "backup", *OLD_DISK)
+    assert result.exit_code == 1 and "node-1, node-2 alone can have" in result.error_output
+    options = [f"--old-data-directory=cluster-0/nodes/node-{index}/data" for index in (0, 1, 2)]
+    cli.read_text("restore", "backup", *options)
+    assert not site.has_rows(1)

@@ -23,11 +23,13 @@ from refbank.protocol.ledger import Contribution, Removal
 from refbank.protocol.messages import PartType
 from refbank.protocol.records import LedgerRecord, has_deletion_record
 from refbank.protocol.removals import list_chunk_removals, unite_removals
+from refbank.quorum import is_majority
 from refbank.server.archive.entry_copies import PART_TYPES_DIRECTORY_NAME, EntryCopies
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.ledger.side_tables import decode_side_tables
 from refbank.server.ledger.tail import Entry, select_records, select_removals
 from refbank.server.quality.cluster_records import AUDIT_DIRECTORY_NAME
+from refbank.server.rejoin.state import read_node_id
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.directories import Directory
 
@@ -82,6 +84,7 @@ class _OldDisk:
                 f"{data_directory / CATALOG_FILE_NAME} is missing or corrupt; expected the data "
                 "directory of a storage node"
             )
+        self.node_id = read_node_id(data_directory) or str(data_directory.resolve())
         identity = self.catalog.identity
         if (
             identity
@@ -231,12 +234,26 @@ class OldDisks:
         for key, disks in disks_by_id.items():
             yield from self._read_part_type_files(entries[key], disks)
 
+    def _list_unread_ids(self, part_type: PartType) -> list[str]:
+        """Return the rest of a partly read group, if those nodes alone can have a decision."""
+        catalogs = (
+            d.catalog for d in self._disks if part_type.part_type_id in d.catalog.names_by_id
+        )
+        if (catalog := max(catalogs, key=lambda item: item.position, default=None)) is None:
+            return []
+        group = catalog.list_group(catalog.part_types[part_type.name].group)
+        unread_ids = {member.node_id for member in group} - {d.node_id for d in self._disks}
+        is_partial = len(unread_ids) < len(group) and is_majority(len(unread_ids), len(group))
+        return sorted(unread_ids) if is_partial else []
+
     def check_ledgers(self, entries: Iterable[BackupEntry]) -> list[str]:
-        """Return a step for each damaged ledger of `entries`, and warn of the absent ones."""
-        steps = []
+        """Return a step for each incomplete ledger of `entries`, and warn of the absent ones."""
+        steps, names_by_unread_ids = [], defaultdict[str, list[str]](list)
         for entry in entries if self._disks else ():
             name, ledger = entry.part_type.name, self._ledgers[entry.part_type.part_type_id]
-            if not ledger.is_found:
+            if unread_ids := self._list_unread_ids(entry.part_type):
+                names_by_unread_ids[", ".join(unread_ids)].append(name)
+            elif not ledger.is_found:
                 logger.warning(
                     "no --old-data-directory has the ledger of part_type=%r; pass one of its "
                     "storage group, or repeat its removals",
@@ -248,4 +265,9 @@ class OldDisks:
                     "each --old-data-directory; repeat this with another disk of its group, "
                     "or repeat that version's decisions"
                 )
-        return steps
+        return steps + [
+            f"{unread} alone can have acknowledged decisions on {len(names)} part types, such as "
+            f"{names[0]}; repeat this with every surviving disk as an --old-data-directory, or if "
+            "there is no other, repeat the decisions that were not backed up"
+            for unread, names in names_by_unread_ids.items()
+        ]

@@ -40,6 +40,14 @@ class State(msgspec.Struct, frozen=True, kw_only=True):
     sqlite_revision: int = 0
 
 
+def read_node_id(data_directory: Path) -> str | None:
+    """Return the storage node that has used the directory, or None if its file is damaged."""
+    content = read_checked_file(path := data_directory / STATE_FILE_NAME)
+    return (
+        decode_record(content, State, STATE_FORMAT_VERSION, str(path)).node_id if content else None
+    )
+
+
 class StateFile:
     """`state` is always durable, or else describes a directory without a valid file."""
 

@@ -414,3 +414,13 @@ def test_a_part_type_that_is_newer_than_the_backup_awaits_its_stations(clientles
     (receipt,) = clusters.sync_station("witness")
     version = line.client.wait_until_published(receipt)
     wait_until(lambda: line.client.get_channel(line.part_type).version == version)
+
+
+def test_the_waiver_covers_a_retired_part_type(clientless_line, clusters):
+    line = clientless_line
+    clusters.sync_station()
+    line.client.retire_part_type(line.part_type, reason="a model change")
+    clusters.run_command("backup", "backup")
+    clusters.restore_backup("backup")
+    assert "station s1" in run_command(clusters._cluster, "cluster", "waive-copies")
+    assert line.client.list_copy_waits() == {}

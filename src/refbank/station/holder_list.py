@@ -15,7 +15,7 @@ from refbank.protocol.heads import HeadStatement, read_statement
 from refbank.protocol.holder_lists import HolderReply, HolderUpdate, SignedHolders, read_holders
 from refbank.station.state_files import read_state_file, write_state_file
 
-_UPDATE_INTERVAL_SECONDS = 60.0
+_UPDATE_INTERVAL_SECONDS, _REFRESH_TIMEOUT_SECONDS = 60.0, 5.0
 
 
 class HolderList:
@@ -66,10 +66,13 @@ class HolderList:
 
         Return the cluster's epoch ID. A stale node's head may have named another one.
         """
+        is_earlier = self._signed is not None and read_holders(self._signed).epoch_id != epoch_id
+        if self._signed is not None and not is_earlier:  # An outage must not cost a sync's timeout.
+            timeout_seconds = min(timeout_seconds, _REFRESH_TIMEOUT_SECONDS)
         update = HolderUpdate(
             epoch_id=epoch_id,
             signature=self._signed.signature if self._signed else None,
-            signed=self._signed if self.needs_presentation(epoch_id) else None,
+            signed=self._signed if is_earlier else None,
             is_complete=is_complete,
             needs_current_list=needs_current_list,
         )

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
@@ -19,6 +20,7 @@ Json = dict[str, Any]
 SOCKET_SCHEME = "unix:"  # prefixes the path of a Unix socket to form an endpoint
 REQUEST_TIMEOUT_SECONDS = 4.0
 _CONNECT_TIMEOUT_SECONDS = 1.0
+_SILENCE_TIMEOUT_SECONDS = REQUEST_TIMEOUT_SECONDS + _CONNECT_TIMEOUT_SECONDS
 _HEDGE_DELAY_SECONDS = 0.7
 _ELECTION_WAIT_SECONDS = 2.5
 _RETRY_DELAY_SECONDS = 0.2
@@ -38,6 +40,23 @@ class RequestRejectedError(UnavailableError):
 
 class ResponseTooLargeError(UnavailableError):
     """The gateway of etcd 3.4.16 drops a response above 4 MiB. The request has been applied."""
+
+
+class CallProgress:
+    """The responses of a call that reads many pages. Each restarts its timeout and hedge delay."""
+
+    def __init__(self) -> None:
+        self.response_count, self.answered_at = 0, -math.inf
+
+    def record_response(self) -> None:
+        self.response_count, self.answered_at = self.response_count + 1, time.monotonic()
+
+    def create_error(self, cause: object) -> UnavailableError:
+        if self.response_count:
+            return UnavailableError(
+                f"a read of etcd failed after {self.response_count} responses: {cause}"
+            )
+        return UnavailableError(f"no quorum: {cause}")
 
 
 class _GatewayError(msgspec.Struct):
@@ -119,27 +138,30 @@ class EtcdClient:
         raise error_type(f"etcd at {endpoint} refused {path}: {message:.300}")
 
     async def call_any_member(
-        self, call: Callable[[str], Awaitable[T]], *, is_idempotent: bool
+        self,
+        call: Callable[[str], Awaitable[T]],
+        *,
+        is_idempotent: bool,
+        progress: CallProgress | None = None,
     ) -> T:
         """Return `call(endpoint)` of the first member that succeeds, waiting for an election.
 
         An idempotent call is hedged. Any other is repeated only after RequestRejectedError.
         """
-        started_at = time.monotonic()
+        started_at, progress = time.monotonic(), progress or CallProgress()
         while True:
             try:
-                async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS + _CONNECT_TIMEOUT_SECONDS):
-                    return await self._call_each_member(call, is_idempotent)
+                return await self._call_each_member(call, is_idempotent, progress)
             except TimeoutError:
-                raise UnavailableError("no quorum: no etcd member answered in time") from None
+                raise progress.create_error("no etcd member answered in time") from None
             except RequestRejectedError as error:
                 if time.monotonic() - started_at > _ELECTION_WAIT_SECONDS:
-                    raise UnavailableError(f"no quorum: {error}") from error
+                    raise progress.create_error(error) from error
             await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
     async def call_other_member(self, call: Callable[[str], Awaitable[T]], excluded: str) -> T:
         """Like an idempotent `call_any_member`, but try each endpoint except `excluded` once."""
-        return await self._call_each_member(call, True, excluded)
+        return await self._call_each_member(call, True, CallProgress(), excluded)
 
     async def _call_member(self, call: Callable[[str], Awaitable[T]], endpoint: str) -> T:
         """Call `endpoint`; demote it unless it succeeds or quickly rejects the request."""
@@ -153,9 +175,14 @@ class EtcdClient:
             raise
 
     async def _call_each_member(
-        self, call: Callable[[str], Awaitable[T]], is_idempotent: bool, excluded: str | None = None
+        self,
+        call: Callable[[str], Awaitable[T]],
+        is_idempotent: bool,
+        progress: CallProgress,
+        excluded: str | None = None,
     ) -> T:
-        now = time.monotonic()
+        """Raise TimeoutError after _SILENCE_TIMEOUT_SECONDS without a response."""
+        started_at = called_at = now = time.monotonic()
         remaining = sorted(
             (url for url in self._get_endpoints() if url != excluded),
             key=lambda url: max(self._demoted_until.get(url, now), now),
@@ -163,13 +190,19 @@ class EtcdClient:
         running: set[asyncio.Task[T]] = set()
         errors: list[str] = []
         try:
+            done: set[asyncio.Task[T]] = set()
             while remaining or running:
-                if remaining:
+                now = time.monotonic()
+                timeout_at = max(started_at, progress.answered_at) + _SILENCE_TIMEOUT_SECONDS
+                hedge_at = max(called_at, progress.answered_at) + _HEDGE_DELAY_SECONDS
+                if now >= timeout_at:
+                    raise TimeoutError
+                if remaining and (done or not running or (is_idempotent and now >= hedge_at)):
                     running.add(asyncio.create_task(self._call_member(call, remaining.pop(0))))
+                    called_at, hedge_at = now, now + _HEDGE_DELAY_SECONDS
+                wake_at = min(timeout_at, hedge_at) if is_idempotent and remaining else timeout_at
                 done, _ = await asyncio.wait(
-                    running,
-                    timeout=_HEDGE_DELAY_SECONDS if is_idempotent else None,
-                    return_when=asyncio.FIRST_COMPLETED,
+                    running, timeout=wake_at - now, return_when=asyncio.FIRST_COMPLETED
                 )
                 for task in done:
                     running.remove(task)

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import base64
-import functools
 import logging
 import ssl
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -12,6 +11,7 @@ from blake3 import blake3
 
 from refbank.errors import UnavailableError
 from refbank.storage.etcd_client import (
+    CallProgress,
     EtcdClient,
     Json,
     RequestRejectedError,
@@ -27,7 +27,10 @@ from refbank.storage.metadata import (
 _VALUE_FORMAT_VERSION = 1
 _HEADER_BYTES = 9
 
-_PAGE_KEY_COUNT = 500  # at most; fewer after a ResponseTooLargeError
+_PAGE_KEY_COUNT = 500  # of a first page
+# Of a later page, as base64. etcd 3.4 visits all remaining keys for each page, so a read takes
+# quadratic time in their number.
+_PAGE_BYTES = 2 * 2**20
 
 Post = Callable[[str, Json], Awaitable[Json]]  # sends a path and a body to one member
 
@@ -121,10 +124,11 @@ async def read_range(post: Post, start: bytes, end: bytes, revision: int) -> lis
                 raise
             limit = max(limit // 16, 1)
             continue
-        items += page.get("kvs", ())
+        items += (kvs := page.get("kvs", ()))
         if not page.get("more"):
             return items
-        start, limit = _get_next_key(items), min(2 * limit, _PAGE_KEY_COUNT)
+        page_bytes = sum(len(item["key"]) + len(item.get("value", "")) for item in kvs)
+        start, limit = _get_next_key(items), min(4 * limit, limit * _PAGE_BYTES // page_bytes + 1)
 
 
 def _get_next_key(items: Sequence[Json]) -> bytes:
@@ -174,6 +178,7 @@ class EtcdStore:
         self, body: Json, is_idempotent: bool, reads: Sequence[str], put_keys: Sequence[str] = ()
     ) -> TransactionResult:
         """Another member confirms the revisions of `reads`, and that it has written `put_keys`."""
+        progress = CallProgress()
 
         async def send_to_member(endpoint: str) -> TransactionResult:
             result = await run_on_member(endpoint)
@@ -185,7 +190,11 @@ class EtcdStore:
             return result
 
         async def run_on_member(endpoint: str) -> TransactionResult:
-            post = functools.partial(self._client.post_request, endpoint)
+            async def post(path: str, request: Json) -> Json:
+                response = await self._client.post_request(endpoint, path, request)
+                progress.record_response()
+                return response
+
             if not self._has_response_limit:
                 try:
                     return await run_transaction(post, body, self._skips_corrupt)
@@ -195,7 +204,9 @@ class EtcdStore:
                         raise
             return await run_transaction(post, _defer_reads(body), self._skips_corrupt)
 
-        return await self._client.call_any_member(send_to_member, is_idempotent=is_idempotent)
+        return await self._client.call_any_member(
+            send_to_member, is_idempotent=is_idempotent, progress=progress
+        )
 
     async def transact(
         self,

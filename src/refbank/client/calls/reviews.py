@@ -41,6 +41,7 @@ from refbank.protocol.reviews import (
 from refbank.protocol.selection import Selection
 
 _BULK_TIMEOUT_SECONDS = 120.0
+_BULK_RETRACTION_TIMEOUT_SECONDS = 900.0  # A large request waits for a running merge.
 
 
 class ReviewCalls(LedgerCalls):
@@ -193,7 +194,7 @@ class ReviewCalls(LedgerCalls):
         contribution_ids: Sequence[str],
         *,
         reason: str,
-        timeout_seconds: float = _BULK_TIMEOUT_SECONDS,
+        timeout_seconds: float = _BULK_RETRACTION_TIMEOUT_SECONDS,
     ) -> list[RetractionReply | UnmatchedRetractionReply]:
         """Retract all, within `timeout_seconds` for each 10,000. Repeat it after an error."""
         if isinstance(contribution_ids, str):

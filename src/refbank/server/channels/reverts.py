@@ -126,6 +126,7 @@ class Reverts(Retractions):
         ids = [record.receipt.contribution_id for record in records if record.retraction is None]
         if not ids:
             return
+        ids.reverse()  # A large revert takes several versions, and the unpublished ones are last.
         entry = create_audit_record(
             "revert",
             author=author,

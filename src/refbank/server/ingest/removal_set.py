@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import logging
+import math
 import time
 from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from refbank.errors import OverloadedError
 from refbank.protocol.backups import Decision
 from refbank.protocol.ledger import PendingRemovals, Removal, UnmatchedRetraction
 from refbank.protocol.removals import (
@@ -20,6 +22,7 @@ from refbank.protocol.removals import (
     unite_removals,
 )
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import decode_head
 from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.ingest.ledger import Ledger
 from refbank.server.ledger import held_uploads
@@ -33,6 +36,7 @@ _TRANSACTION_REMOVAL_COUNT = 100  # The metadata store limits a transaction's op
 _REPLICATED_REMOVAL_COUNT = 1000
 _MAX_BATCH_BYTES = 1_200_000
 _PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
+_VERSION_WAIT_SECONDS = 15.0  # After it, the caller repeats its request.
 
 logger = logging.getLogger(__name__)
 
@@ -52,6 +56,10 @@ def _encode_decision(name: str, removals: Sequence[Removal]) -> dict[str, bytes]
     return encode_pending_decision(decision)
 
 
+def _count_tail_bytes(snapshot: LedgerSnapshot, prefix: str) -> int:
+    return sum(len(r.value) for key, r in snapshot.records.items() if key.startswith(prefix))
+
+
 class RemovalSet(Ledger):
     # Additions
 
@@ -61,14 +69,18 @@ class RemovalSet(Ledger):
         removals: Sequence[Removal],
         *,
         removes_rows: bool,
+        appended_bytes: int = 0,
         overwrites: Mapping[str, bytes] | None = None,
         checked_keys: Sequence[str] = (),
         deletes: Sequence[str] = (),
     ) -> bool:
-        """Append `removals` in one transaction. Return False if `snapshot` is outdated."""
+        """Append `removals` in one transaction. Return False if `snapshot` is outdated.
+
+        The caller has added `appended_bytes` to the tail since `snapshot`.
+        """
         name, puts = self._name, encode_entries(self._name, *map(convert_to_stored, removals))
-        values = [r.value for key, r in snapshot.records.items() if key.startswith(keys.TAILS)]
-        is_large = sum(map(len, [*values, *puts.values()])) > MAX_IDLE_TAIL_BYTES
+        tail_bytes = _count_tail_bytes(snapshot, keys.TAILS) + appended_bytes
+        is_large = tail_bytes + sum(map(len, puts.values())) > MAX_IDLE_TAIL_BYTES
         overwrites = {**(overwrites or {}), **_encode_decision(name, removals)}
         overwrites[keys.format_removal_revision_key(name)] = b"1"
         removed_ids = None
@@ -129,8 +141,24 @@ class RemovalSet(Ledger):
             deletes=[held_key],
         )
 
+    async def _wait_for_next_version(self, snapshot: LedgerSnapshot, waiting_count: int) -> None:
+        archive, head = self._archive, decode_head(snapshot.records, self._name)
+        version = head.version if head else 0
+        await archive.version_changed.wait_until(
+            lambda: archive.version > version, _VERSION_WAIT_SECONDS
+        )
+        if archive.version <= version:
+            raise OverloadedError(
+                f"part_type={self._name!r} records at least {waiting_count} further retractions "
+                "once a version has applied the earlier ones; repeat the request to continue"
+            )
+
     async def _write_missing(
-        self, snapshot: LedgerSnapshot, removals: list[Removal], matched: list[Removal]
+        self,
+        snapshot: LedgerSnapshot,
+        removals: list[Removal],
+        matched: list[Removal],
+        max_retraction_bytes: float,
     ) -> bool:
         """Return whether the set now has all `removals`, of which `matched` name ledger rows."""
         records, matched_ids = snapshot.records, {item.removal_id for item in matched}
@@ -149,14 +177,23 @@ class RemovalSet(Ledger):
             removals = matched
         known_ids = {item.removal_id for item in known}
         missing = [item for item in removals if item.removal_id not in known_ids]
+        retraction_bytes = _count_tail_bytes(snapshot, keys.format_retraction_key(self._name, ""))
+        appended_bytes, waiting_count = 0, len(missing)
         for batch in split_removals(missing, _TRANSACTION_REMOVAL_COUNT, _MAX_BATCH_BYTES):
-            removes_rows = any(item.removal_id in matched_ids for item in batch)
-            if not await self._write_removals(snapshot, batch, removes_rows=removes_rows):
+            if retraction_bytes + appended_bytes >= max_retraction_bytes:
+                await self._wait_for_next_version(snapshot, waiting_count)
                 return False
+            removes_rows = any(item.removal_id in matched_ids for item in batch)
+            if not await self._write_removals(
+                snapshot, batch, removes_rows=removes_rows, appended_bytes=appended_bytes
+            ):
+                return False
+            appended_bytes += len(msgspec.json.encode(list(map(convert_to_stored, batch))))
+            waiting_count -= len(batch)
         return True
 
     async def append_removals(
-        self, removals: Sequence[Removal]
+        self, removals: Sequence[Removal], max_retraction_bytes: float = math.inf
     ) -> tuple[list[Removal], list[Removal]]:
         """Commit `removals` to the metadata store, without making entry copies.
 
@@ -170,16 +207,21 @@ class RemovalSet(Ledger):
         while True:
             snapshot = await self.read_ledger(reads)
             matched, unrecorded = await self._read_locally(snapshot.plan_addition, removals)
-            if await self._write_missing(snapshot, unrecorded, matched):
+            if await self._write_missing(snapshot, unrecorded, matched, max_retraction_bytes):
                 return matched if uses_side_tables(snapshot.records) else unrecorded, matched
 
-    async def add_removals(self, removals: Sequence[Removal]) -> list[str]:
+    async def add_removals(
+        self, removals: Sequence[Removal], max_retraction_bytes: float = math.inf
+    ) -> list[str]:
         """Unite the set with `removals`, and return once that is durable.
 
         Return the acknowledged contributions that a later version changes because of them. After
         an error some may be recorded, and a repetition adds the others.
+
+        While the tail has `max_retraction_bytes` of retractions, the rest waits for a version. A
+        restore sets no limit, since its first version must apply all of its removals.
         """
-        entries, matched = await self.append_removals(removals)
+        entries, matched = await self.append_removals(removals, max_retraction_bytes)
         for batch in split_removals(entries, _REPLICATED_REMOVAL_COUNT, _MAX_BATCH_BYTES):
             await self._archive.replicate_entries(list(map(convert_to_stored, batch)))
         return list(dict.fromkeys(item.target for item in matched))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections.abc import Sequence
 
 from refbank.errors import NotFoundError
@@ -15,6 +16,10 @@ from refbank.protocol.removals import select_retractions, unite_removals
 from refbank.server.cluster import keys
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
+
+# Of the tail's retractions, above which a bulk request waits for a version. Every upload and every
+# merge reads them all. One request of 10,000 with a reason of 250 bytes fits.
+MAX_BULK_RETRACTION_BYTES = 4 * 2**20
 
 
 class Retractions(RemovalSet):
@@ -49,7 +54,10 @@ class Retractions(RemovalSet):
         known_ids = await self._read_locally(snapshot.count_rows, ids)
         for key in (key for key in ids if key not in known_ids):
             await self._check_target(key, may_be_lost=keys.FIRST_VERSION in snapshot.records)
-        await self.add_removals(unite_removals(retractions))
+        removals = unite_removals(retractions)
+        # These come first, so that no version in between publishes their rows.
+        removals.sort(key=lambda item: item.target not in snapshot.unpublished)
+        await self.add_removals(removals, MAX_BULK_RETRACTION_BYTES if ids[1:] else math.inf)
         snapshot = await self.read_ledger(list_ledger_keys(self._name))
         return await self._read_locally(self._create_results, snapshot, ids)
 

@@ -1,3 +1,4 @@
+import functools
 import subprocess
 import sys
 
@@ -336,3 +337,23 @@ def test_a_draft_that_changes_much_of_the_bank_writes_its_own_bases(create_publi
 def test_the_store_and_the_planner_do_not_import_numba():
     code = "import sys, refbank.banks.store, refbank.banks.tasks; sys.exit('numba' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], check=True)
+
+
+def test_without_space_only_the_small_newest_deltas_are_combined(create_publisher, monkeypatch):
+    monkeypatch.setattr(layout, "MAX_DELTA_COUNT", 4)
+    publisher = create_publisher(dimension=64, capacity=10_000, shard_count=1)
+    publisher.publish_random_rows(2000)
+    limited = functools.partial(layout.LayoutWriter.__init__, max_combined_bytes=20_000)
+    monkeypatch.setattr(
+        layout.LayoutWriter,
+        "__init__",
+        lambda *arguments, max_combined_bytes=None, **options: limited(*arguments, **options),
+    )
+    for _ in range(5):
+        large = publisher.publish_random_rows(100).shards[0]
+    assert len(large.deltas) == 5
+    for _ in range(9):
+        shard = (manifest := publisher.publish_random_rows(1)).shards[0]
+        assert large.is_prefix_of(shard) and len(shard.deltas) <= 7
+    assert (shard.row_count, shard.changed_row_count) == (2509, 509)
+    assert_matches_brute_force(publisher, manifest)

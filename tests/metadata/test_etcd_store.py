@@ -1,7 +1,10 @@
 import asyncio
 import base64
+import bisect
 import os
 import ssl
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
@@ -11,6 +14,7 @@ from aiohttp.test_utils import RawTestServer
 from refbank.errors import UnavailableError
 from refbank.server.etcd import member as etcd_member
 from refbank.server.etcd import process as etcd_process
+from refbank.storage import etcd_client, etcd_store
 from refbank.storage.etcd_client import EtcdClient, RequestRejectedError
 from refbank.storage.etcd_store import EtcdStore, encode_transaction, run_transaction
 from refbank.testing.waiting import wait_until
@@ -146,3 +150,67 @@ async def test_writes_resume_after_the_space_quota_is_exceeded(create_cluster, m
         values = await cluster.write_values(node, "after")
         await cluster.check_values(values, *cluster.nodes)
         assert [node.repair_count for node in cluster.nodes] == [0, 0, 0]
+
+
+async def read_pages(monkeypatch, key_count, failing_page=None):
+    """Read from members whose clock advances by 3 s for each page. Return the requests."""
+    clock, requests = SimpleNamespace(now=0.0), []
+    monkeypatch.setattr(etcd_client, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    keys = [f"tail/{index:06}" for index in range(key_count)]
+
+    def create_page(read):
+        first = bisect.bisect_left(keys, read["key"].decode())
+        kvs = [
+            {
+                "key": base64.b64encode(key.encode()),
+                "value": base64.b64encode(etcd_store._encode_value(key, b"value")),
+            }
+            for key in keys[first : first + read["limit"]]
+        ]
+        return {"kvs": kvs, "more": first + len(kvs) < key_count}
+
+    async def post_request(endpoint, path, body):
+        requests.append(endpoint)
+        if failing_page is not None and len(requests) >= failing_page:
+            raise UnavailableError("timeout")
+        clock.now += 3
+        if path == "kv/range":
+            return create_page(body)
+        page = create_page(body["success"][0]["request_range"])
+        return {
+            "header": {"revision": 1},
+            "succeeded": True,
+            "responses": [{"response_range": page}],
+        }
+
+    store = EtcdStore(lambda: ["a", "b"], ssl.create_default_context())
+    store._client.post_request, store._revision_check = post_request, AsyncMock()
+    assert list((await store.read_cached(["tail/"])).records) == keys
+    return requests
+
+
+async def test_a_long_read_takes_few_pages(monkeypatch):
+    assert len(await read_pages(monkeypatch, 120_000)) < 12
+
+
+async def test_a_failed_page_is_no_lost_quorum(monkeypatch):
+    with pytest.raises(UnavailableError, match=r"^a read of etcd failed after 2 responses"):
+        await read_pages(monkeypatch, 10_000, failing_page=3)
+
+
+async def test_each_response_restarts_the_timeout_and_the_hedge_delay(monkeypatch):
+    clock, progress, called = SimpleNamespace(now=0.0), etcd_client.CallProgress(), []
+    monkeypatch.setattr(etcd_client, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    monkeypatch.setattr(etcd_client, "_HEDGE_DELAY_SECONDS", 0.001)
+
+    async def read_slowly(endpoint):
+        called.append(endpoint)
+        for _ in range(10):
+            clock.now += 3
+            progress.record_response()
+            await asyncio.sleep(0.002)  # The caller checks its deadlines.
+        return "pages"
+
+    client = EtcdClient(lambda: ["a", "b"], ssl.create_default_context())
+    result = await client.call_any_member(read_slowly, is_idempotent=True, progress=progress)
+    assert (result, called) == ("pages", ["a"])

@@ -2,7 +2,6 @@
 
 import itertools
 import os
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,7 +10,6 @@ from refbank.banks.compaction import needs_compaction
 from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.errors import ConflictError
 from refbank.server.cluster.part_types import update_part_type
-from refbank.server.merging.compaction_space import DiskReservations, SpaceRequest
 from refbank.server.merging.publication import Publication
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
@@ -26,29 +24,6 @@ def read_simulated_usage(path):
     return usage._replace(total=10**9, free=10**8 if is_full else 10**9)
 shutil.disk_usage = read_simulated_usage
 """
-
-
-def test_reservations_add_up_until_they_are_released_or_expire(tmp_path, monkeypatch):
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1000, free=500))
-    reservations = DiskReservations(tmp_path)
-
-    def try_reserve(name, byte_count, now=0.0):
-        request = SpaceRequest(writer="compaction", byte_count=byte_count)
-        return reservations.reserve_bytes(name, request, now) == ""
-
-    assert not try_reserve("door", 301)  # A fifth of the disk is left for uploads.
-    assert try_reserve("door", 300) and try_reserve("door", 200)
-    assert not try_reserve("hood", 101)
-    assert try_reserve("door", 0) and try_reserve("hood", 300)
-    assert not try_reserve("door", 1, now=60) and try_reserve("door", 300, now=3600)
-
-
-@pytest.mark.parametrize("stores_uploads", [False, True])
-def test_only_a_storage_node_leaves_room_for_uploads(tmp_path, monkeypatch, stores_uploads):
-    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=2**40, free=2**32))
-    reservations = DiskReservations(tmp_path, stores_uploads=stores_uploads)
-    refusal = reservations.reserve_bytes("door", SpaceRequest(writer="merge", byte_count=2**30), 0)
-    assert bool(refusal) == stores_uploads
 
 
 @pytest.mark.timeout(900)

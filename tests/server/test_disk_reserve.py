@@ -2,15 +2,13 @@
 
 import errno
 import json
-from contextlib import nullcontext
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from refbank import Client
-from refbank.errors import OverloadedError, UnavailableError
-from refbank.server.admission import merge_space
+from refbank.errors import UnavailableError
 from refbank.storage.blobs import BlobStore
 from refbank.storage.disk_reserve import update_ballast
 from refbank.testing import LocalCluster
@@ -50,29 +48,13 @@ def test_full_disks_refuse_uploads_and_still_publish_a_retraction(tmp_path):
             submit_rows(3, 5)
         expected = {("disk_full", "node-0"), ("disk_full", "node-1")}
         wait_until(lambda: expected <= {(p.kind, p.subject) for p in client.get_status().problems})
+        with pytest.raises(UnavailableError):
+            part = np.ones((5, 16), np.float32)
+            client.add_evaluation_part("door", part, part_id="a", label="good", timeout_seconds=5)
         (tmp_path / "full-2").touch()
         client.retract_contribution("door", receipt.contribution_id, reason="a defect")
         version = client.wait_until_retracted("door", receipt.contribution_id, 300)
         assert client.get_manifest("door", version).row_count == 10
-
-
-@pytest.mark.parametrize(
-    ("pending_row_count", "capacity", "is_admitted"),
-    [(30_000, 10**6, True), (40_000, 10**6, False), (40_000, 20_000, True)],
-)
-def test_uploads_leave_the_space_for_their_merge(
-    monkeypatch, pending_row_count, capacity, is_admitted
-):
-    monkeypatch.setattr(merge_space, "measure_free_bytes", lambda *_: 10**8)
-    part_type = SimpleNamespace(name="door", group="main", dimension=256, capacity=capacity)
-    catalog = SimpleNamespace(part_types={"door": part_type, "hood": part_type})
-    work = SimpleNamespace(head_version=1, tail=SimpleNamespace(row_count=pending_row_count))
-    space = merge_space.MergeSpace(SimpleNamespace(catalog=catalog))
-    monkeypatch.setattr(merge_space, "_REFRESH_SECONDS", -1.0)
-    monkeypatch.setattr(merge_space, "_REPORT_AGE_SECONDS", 3600.0)
-    for pending in {"hood": work}, {}:  # The reports may still lack a completed merge.
-        with nullcontext() if is_admitted else pytest.raises(OverloadedError, match="100 MB"):
-            space.check_upload(pending, part_type, 1000)
 
 
 @pytest.fixture

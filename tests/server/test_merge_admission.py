@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from types import SimpleNamespace
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -13,7 +13,6 @@ from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
 from refbank.server.admission import backlog_limits, merge_costs
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.backlog_limits import MergeContext, PendingUpload, PendingUploads
-from refbank.server.admission.merge_space import MergeSpace
 from refbank.server.admission.pending_work import PendingWork
 from refbank.server.cluster.catalog import FEATURE_LEVEL, FEATURE_LEVEL_0_6
 from refbank.server.ledger.tail import Tail
@@ -27,11 +26,6 @@ EMPTY_BANK, FULL_BANK = MergeContext(PART_TYPE, 0, 8), MergeContext(PART_TYPE, 2
 # Sampled seconds of one pair of rows.
 CLUSTERED, DIFFUSE, UNPRUNABLE = 0.1e-9, 0.25e-9, 1e-9
 ROW_COUNT, MAX_ROW_COUNT = 16_384, 2**18
-
-
-@pytest.fixture(autouse=True)
-def ignore_disk_space(monkeypatch):
-    monkeypatch.setattr(MergeSpace, "check_upload", lambda *_: None)
 
 
 def admit_uploads(context, uploads, admitted=()):
@@ -128,7 +122,7 @@ def admit_upload():
         ),
         2,
     )
-    archive = AsyncMock(part_type=PART_TYPE)
+    archive = AsyncMock(part_type=PART_TYPE, space=Mock())
     archive.name = "p"
 
     def run_admission(station_id, contribution_id, row_count, pair_seconds, values=0, **options):
@@ -166,7 +160,10 @@ async def test_the_backlog_of_all_part_types_can_be_published_in_time():
     catalog = SimpleNamespace(
         feature_level=FEATURE_LEVEL, heads=heads, part_types={}, add_removal_listener=lambda _: None
     )
-    backlog, archive = Backlog(SimpleNamespace(catalog=catalog), 2), AsyncMock(part_type=PART_TYPE)
+    backlog, archive = (
+        Backlog(SimpleNamespace(catalog=catalog), 2),
+        AsyncMock(part_type=PART_TYPE, space=Mock()),
+    )
     vectors = np.broadcast_to(np.float32(0), (80_000, 256))  # about 250 s each
     archive.fetcher.run_with_blobs.return_value = [UNPRUNABLE]
     with pytest.raises(OverloadedError):
@@ -200,7 +197,7 @@ class Group:
         )
         self._archives = {}
         for name, part_type in self.catalog.part_types.items():
-            archive = self._archives[name] = AsyncMock(part_type=part_type)
+            archive = self._archives[name] = AsyncMock(part_type=part_type, space=Mock())
             archive.name, archive.fetcher.run_with_blobs.return_value = name, [pair_seconds]
         self.backlog = Backlog(
             SimpleNamespace(catalog=self.catalog),
@@ -259,14 +256,12 @@ def test_fewer_bytes_are_admitted_if_all_may_enter_the_bank(capacity, expected_c
     assert len(admit_uploads(MergeContext(part_type, 0, 8), uploads)) == expected_count
 
 
-async def test_an_upload_whose_merge_would_not_fit_the_disks_is_refused(monkeypatch):
-    monkeypatch.undo()  # of `ignore_disk_space`
-    monkeypatch.setattr("refbank.server.admission.merge_space.measure_free_bytes", lambda *_: 10**6)
+async def test_an_upload_whose_merge_would_not_fit_the_disk_is_refused():
     group = Group(CLUSTERED)
-    await group.admit_upload("p0", "small", 10)
-    with pytest.raises(OverloadedError, match="have 1 MB for uploads"):
+    group._archives["p0"].space.check_space.side_effect = OverloadedError("no space")
+    with pytest.raises(OverloadedError, match="no space"):
         group.backlog.check_admission(group._archives["p0"], "large", 4000)
-    with pytest.raises(OverloadedError, match="have 1 MB for uploads"):
+    with pytest.raises(OverloadedError, match="no space"):
         await group.admit_upload("p0", "large", 4000)
 
 

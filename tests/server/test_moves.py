@@ -12,7 +12,7 @@ from refbank.protocol.layout_rules import check_move
 from refbank.protocol.messages import Member
 from refbank.protocol.moves import Move
 from refbank.server.archive.store_requests import StoreRequest
-from refbank.server.cluster import keys, moves
+from refbank.server.cluster import keys, move_space
 from refbank.server.cluster.audit_records import Attribution
 from refbank.server.cluster.moves import MoveSnapshot, start_move
 from refbank.server.cluster.part_types import read_revision
@@ -48,6 +48,11 @@ async def record_copy(node):
 
 async def reset_disk(node):
     await node.coordinator.transact(puts={keys.DISK_RESETS + node.member.node_id: b""})
+
+
+def set_free_bytes(monkeypatch, free_bytes):
+    usage = move_space.DiskUsage(stored_bytes=0, free_bytes=free_bytes)
+    monkeypatch.setattr(move_space, "_request_usage", AsyncMock(return_value=usage))
 
 
 async def move_to(node, group, revision=None):
@@ -89,7 +94,7 @@ async def test_move_is_refused_without_a_usable_target(nodes, monkeypatch):
         await move_to(nodes[0], "third")
     with pytest.raises(ConflictError, match="no live majority"):
         await move_to(nodes[0], "other")
-    monkeypatch.setattr(moves, "measure_free_bytes", lambda *_: 300)
+    set_free_bytes(monkeypatch, 300)
     with pytest.raises(ConflictError, match="free for uploads"):
         await move_to(nodes[0], "other")
     await nodes[0].coordinator.transact(puts={keys.HOLDS + "p": keys.RESTORE_HOLD})
@@ -99,7 +104,7 @@ async def test_move_is_refused_without_a_usable_target(nodes, monkeypatch):
 
 @pytest.mark.parametrize("node_count", [1, 2])
 async def test_move_to_a_group_that_survives_no_failure_is_refused(nodes, monkeypatch, node_count):
-    monkeypatch.setattr(moves, "measure_free_bytes", lambda *_: 2**40)
+    set_free_bytes(monkeypatch, 2**40)
     await write_state(nodes, "main", other_count=node_count)
     with pytest.raises(ConflictError, match=f"'other' with node_count={node_count} cannot survive"):
         await move_to(nodes[0], "other")
@@ -144,7 +149,7 @@ async def test_source_keeps_its_files_while_the_target_lacks_a_node(nodes):
 
 
 async def test_delayed_request_does_not_restart_a_cancelled_move(nodes, monkeypatch):
-    monkeypatch.setattr(moves, "measure_free_bytes", lambda *_: 2**40)
+    set_free_bytes(monkeypatch, 2**40)
     await write_state(nodes, "main")
     revision = await read_revision(nodes[0].coordinator, "p")
     move = await move_to(nodes[0], "other", revision)

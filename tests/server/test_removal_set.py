@@ -11,11 +11,11 @@ from refbank.errors import (
     OverloadedError,
     UnavailableError,
 )
-from refbank.protocol.ledger import ContributionQuery, Removal, compute_contribution_id
+from refbank.protocol.ledger import ContributionQuery, Removal, Retraction, compute_contribution_id
 from refbank.protocol.origins import Approval, ApprovalRows, Original, Origins
 from refbank.protocol.removals import validate_removal
 from refbank.server.cluster import keys
-from refbank.server.ingest import removal_set, withdrawals
+from refbank.server.ingest import removal_set, retractions, withdrawals
 from refbank.server.ingest.removal_set import RemovalSet
 from refbank.server.ingest.reviews import Reviews
 from refbank.server.ledger.tail import Tail
@@ -214,3 +214,33 @@ async def test_a_held_resend_of_a_rejected_original_is_approved_as_retracted(nod
     reviews = Reviews(node.archive, node.archive.coordinator, node.ingest)
     await reviews.approve_contribution(held.value.contribution_id, "a")
     assert (await node.ingest.read_contribution(held.value.contribution_id)).retraction
+
+
+async def test_a_bulk_retraction_waits_for_a_version_but_a_single_one_does_not(nodes, monkeypatch):
+    monkeypatch.setattr(retractions, "MAX_BULK_RETRACTION_BYTES", 100)
+    monkeypatch.setattr(removal_set, "_TRANSACTION_REMOVAL_COUNT", 2)
+    monkeypatch.setattr(removal_set, "_VERSION_WAIT_SECONDS", 0.0)
+    node = nodes[0]
+    receipts = [await node.submit_rows(seed) for seed in range(1, 6)]
+    await node.publish_version()
+    unpublished = await node.submit_rows(6)
+    bulk = [
+        Retraction(contribution_id=r.contribution_id, retracted_by="a", reason="r", retracted_at=1)
+        for r in [*receipts[1:], unpublished]
+    ]
+
+    async def read_retracted_ids():
+        return Tail.decode(await read_records(node, keys.TAILS), "p").retracted_ids
+
+    with pytest.raises(OverloadedError, match="at least 3 further retractions"):
+        await retractions.Retractions(node.archive).retract_contributions(bulk)
+    assert await read_retracted_ids() == {unpublished.contribution_id, bulk[0].contribution_id}
+    await node.retract_contribution(receipts[0])
+    assert len(await read_retracted_ids()) == 3
+
+    async def publish_version(*_):
+        await node.publish_version()
+
+    monkeypatch.setattr(RemovalSet, "_wait_for_next_version", publish_version)
+    records = await retractions.Retractions(node.archive).retract_contributions(bulk)
+    assert [record.retraction for record in records] == bulk

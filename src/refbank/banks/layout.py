@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import math
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
@@ -70,11 +71,14 @@ class LayoutWriter:
         *,
         may_compact: bool = True,
         keeps_disk_reserve: bool = False,
+        max_combined_bytes: float = math.inf,
     ) -> None:
         """`write_bases` replaces that of a `BaseWriter` with `keeps_disk_reserve`.
 
-        Without `may_compact`, changes of any size are written as deltas.
+        Without `may_compact`, changes of any size are written as deltas. Of all shards together,
+        at most `max_combined_bytes` of earlier deltas are written again.
         """
+        self._max_combined_shard_bytes = max_combined_bytes / part_type.shard_count
         self._blobs, self._part_type, self._may_compact = blobs, part_type, may_compact
         self._read_vectors, self._thread_count = read_vectors, thread_count
         bases = BaseWriter(
@@ -106,15 +110,28 @@ class LayoutWriter:
         layouts = self._write_bases(list(shard_ids.values()), sample_ids)
         return dict(zip(shard_ids, layouts, strict=True))
 
+    def _combine_newest_deltas(self, layout: ShardLayout) -> ShardLayout:
+        sizes = np.cumsum([self._blobs.measure_blob(digest) for digest in layout.deltas[::-1]])
+        count = int((sizes <= self._max_combined_shard_bytes).sum())
+        if 2 * count < MAX_DELTA_COUNT:  # Each combination makes the replicas load the shard again.
+            return layout
+        vectors, added_ids, removed_ids = combine_deltas(self._blobs, layout.deltas[-count:])
+        kept, changed_count = layout.deltas[:-count], len(added_ids) + len(removed_ids)
+        earlier = msgspec.structs.replace(
+            layout,
+            deltas=kept,
+            row_count=layout.row_count - len(added_ids) + len(removed_ids),
+            changed_row_count=layout.changed_row_count - changed_count if kept else 0,
+        )
+        return write_delta(self._blobs, earlier, vectors, added_ids, removed_ids)
+
     def _append_delta(
         self, layout: ShardLayout, added_ids: VectorIds, removed_ids: VectorIds
     ) -> ShardLayout:
         if len(added_ids) + len(removed_ids) == 0:
             return layout
         if len(layout.deltas) >= MAX_DELTA_COUNT:
-            count = layout.base_row_count
-            base = ShardLayout(base=layout.base, row_count=count, base_row_count=count)
-            layout = write_delta(self._blobs, base, *combine_deltas(self._blobs, layout.deltas))
+            layout = self._combine_newest_deltas(layout)
         vectors = self._read_vectors(added_ids)
         return write_delta(self._blobs, layout, vectors, added_ids, removed_ids)
 

@@ -168,6 +168,7 @@ def build_draft(
     recompute: bool = False,
     compaction: Compaction | None = None,
     may_compact: bool = True,
+    max_combined_bytes: float = math.inf,
     duplicate_radius: float = 0.0,
     min_vector_id: int = 0,
     group: Group = SINGLE_NODE,
@@ -179,6 +180,7 @@ def build_draft(
     `recompute`, no recomputable blob of `base` is read, at the cost of scoring the whole history.
     The draft adopts `compaction`, unless `base` supersedes it or does not descend from its source.
     With `may_compact`, a draft that changes much of the bank writes new bases instead of deltas.
+    It rewrites at most `max_combined_bytes` of the earlier deltas.
     `removals` and `records` are only listed; the draft applies `retractions` and `withdrawals`.
     `duplicate_radius` is the largest residual radius of the uploads that have no ledger entry.
     The new vectors, and those of all later versions, get IDs of at least `min_vector_id`.
@@ -268,7 +270,13 @@ def build_draft(
         return write_divided_bases(group, bases, reader, shard_ids, sample_ids)
 
     writer = LayoutWriter(
-        blobs, part_type, reader.read_vectors, thread_count, write_bases, may_compact=may_compact
+        blobs,
+        part_type,
+        reader.read_vectors,
+        thread_count,
+        write_bases,
+        may_compact=may_compact,
+        max_combined_bytes=max_combined_bytes,
     )
     if base is None or recompute:
         layout = writer.create_layout(row_ids)

@@ -29,6 +29,7 @@ class Move(msgspec.Struct, frozen=True, kw_only=True):
     move_id: str = ""
     # The nodes of `target` that have finished the copy of this state, each with its disk's label.
     copies: dict[str, str] = {}
+    byte_count: int | None = None  # of its files at the start, which `target` keeps free
 
     def list_groups(self) -> tuple[str, ...]:
         """Return the groups that must keep the part type's files."""

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import errno
+import functools
 import math
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -31,6 +32,9 @@ _DISK_ERRORS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EROFS, errno.EIO)
 class DiskMonitor:
     def __init__(self, data_directory: Path) -> None:
         self._probe_path = data_directory / "disk-probe"
+        self.measure_upload_space: Callable[[], int] = functools.partial(
+            measure_upload_space, data_directory
+        )
         self._probe_started_at = math.inf  # while no probe is running
         self._failed_at = -math.inf
         self._delay = DelayMonitor(sample_count=2)
@@ -64,7 +68,7 @@ class DiskMonitor:
 
     def _write_probe(self) -> None:
         update_ballast(self._probe_path.parent)
-        free_bytes = measure_upload_space(self._probe_path.parent)
+        free_bytes = self.measure_upload_space()
         shift = max(free_bytes.bit_length() - _SPACE_BIT_COUNT, 0)
         self.upload_space_bytes = free_bytes >> shift << shift
         write_file_atomically(self._probe_path, b"probe\n")

@@ -31,13 +31,12 @@ from refbank.server.concurrency import SingleFlight, log_failure
 from refbank.server.station_reports import StationReports
 from refbank.server.verdicts.counts import VerdictCounter
 from refbank.storage.blobs import MissingBlobError
-from refbank.storage.disk_reserve import check_upload_space
 from refbank.storage.packs import decode_digests
 from refbank.system.files import create_directory, sync_directory
 from refbank.timers import scale_timer
 
 COPY_POLL_SECONDS, DELETION_POLL_SECONDS = scale_timer(1.0), scale_timer(10.0)
-_RETRY_SECONDS = scale_timer(5.0)
+_RETRY_SECONDS, _SPACE_POLL_SECONDS = scale_timer(5.0), 1.0
 _MAX_RUNNING_COPY_COUNT = 2  # before their switch, so that they leave the disk to uploads
 
 logger = logging.getLogger(__name__)
@@ -105,8 +104,6 @@ class Mover:
         directory, is_switched = archive.store.blobs.directory, move.state == "switched"
         await wait_at_failpoint(f"move-{move.state}")
         await archive.wait_for_deletion()
-        if not is_switched:  # The group's other part types keep their space for uploads.
-            await asyncio.to_thread(check_upload_space, directory)
         await asyncio.to_thread(create_directory, archive.copies.directory)
         await archive.repair_blobs(is_complete=True)
         trigger_failpoint(f"move-during-{move.state}")
@@ -114,12 +111,26 @@ class Mover:
         await self._counter.copy_counts(archive.part_type_id, move.source)
         if is_switched:
             await self._reports.copy_replica_reports(move.source)
-        else:
-            await asyncio.to_thread(check_upload_space, directory)
         await asyncio.to_thread(sync_directory, directory)
         await self._catalog.save_catalog()  # A recovery finds the published entries through it.
         logger.info("copied part_type=%s in state=%s", archive.name, move.state)
         await wait_at_failpoint("move-copied")
+
+    async def _check_space(self, archive: Archive) -> None:
+        if not await asyncio.to_thread(archive.space.has_room_for_move, archive.name):
+            raise UnavailableError("its disk has no space for the part type beside the reserve")
+
+    async def _copy_within_space(self, archive: Archive, move: Move) -> None:
+        """Before the switch, the group's other part types keep their space for uploads."""
+        await self._check_space(archive)
+        copy = asyncio.create_task(self._copy_files(archive, move))
+        try:
+            while not copy.done():
+                await asyncio.wait([copy], timeout=_SPACE_POLL_SECONDS)
+                await self._check_space(archive)
+            copy.result()
+        finally:
+            copy.cancel()
 
     async def _copy_archive(self, archive: Archive) -> None:
         snapshot, own = (
@@ -129,7 +140,8 @@ class Mover:
         if (move := snapshot.move).state != "complete" and move.target == own.group:
             snapshot.check_target_size()
             if move.copies.get(own.node_id) != snapshot.get_disk_label(own.node_id):
-                await self._copy_files(archive, move)
+                copy = self._copy_within_space if move.state == "copying" else self._copy_files
+                await copy(archive, move)
             await snapshot.record_copy()
 
     async def _run_copy(self, name: str, move: Move) -> None:

@@ -222,11 +222,13 @@ class Node:
             score_bank=self.scoring.score_bank,
         )
         self._workers = WorkerPool(self.backlog.estimate_worker_bytes)
-        self.compaction_space = space = CompactionSpace(
-            self.peers, placement, config.data_directory
-        )
+        self.compaction_space = space = CompactionSpace(self.peers, placement, self.archives.space)
         self.receipt_signer = ReceiptSigner(self.keyring.get_signing_key)
-        self.host.count_reserved_bytes = space.reservations.count_reserved_bytes
+        account = self.archives.space
+        account.list_tails = self.backlog.list_tails
+        self.disk.measure_upload_space = account.measure_reported_bytes
+        self.host.count_reserved_bytes = account.count_kept_bytes
+        self._downloader.count_kept_bytes = account.count_kept_bytes
         self.orphans = Orphans(self.coordinator, self.archives, self.backlog)
         self.reporter.add_problem_source(self.orphans.list_problems)
         self._orphan_marker = OrphanMarker(

@@ -110,7 +110,7 @@ def list_unreachable_orphans(
 
 def list_space_problems(state: NodeState | None) -> Iterator[Problem]:
     if state is not None and state.can_write and state.upload_space_bytes == 0:
-        message = "its data disk has only the reserve for removals left, so it stores no upload"
+        message = "its data disk is at the reserve for removals, so it refuses uploads and records"
         yield Problem("disk_full", state.node_id, f"{message}; enlarge it")
 
 

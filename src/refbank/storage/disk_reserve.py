@@ -32,10 +32,28 @@ def _describe_shortage(directory: Path, byte_count: int, reserve: tuple[float, i
     )
 
 
-def measure_upload_space(directory: Path) -> int:
+def compute_upload_reserve(disk_bytes: int, removal_bytes: int) -> int:
+    """Return the bytes that uploads leave free, if a removal's version takes `removal_bytes`."""
+    upload_bytes, blob_bytes = (
+        int(min(share * disk_bytes, size)) for share, size in (_UPLOAD_RESERVE, _BLOB_RESERVE)
+    )
+    return max(upload_bytes, blob_bytes + removal_bytes)
+
+
+def measure_upload_space(directory: Path, removal_bytes: int = 0) -> int:
     """Return the free bytes above the reserve that uploads leave."""
     usage = shutil.disk_usage(directory)
-    return max(int(usage.free - min(_UPLOAD_RESERVE[0] * usage.total, _UPLOAD_RESERVE[1])), 0)
+    return max(usage.free - compute_upload_reserve(usage.total, removal_bytes), 0)
+
+
+def measure_directory_bytes(directory: Path) -> int:
+    """Return the allocated bytes of all files below `directory`, which may be absent."""
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                byte_count += 512 * os.stat(os.path.join(parent, name)).st_blocks
+    return byte_count
 
 
 def update_ballast(directory: Path) -> None:

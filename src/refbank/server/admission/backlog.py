@@ -27,7 +27,6 @@ from refbank.server.admission.backlog_limits import (
 )
 from refbank.server.admission.evictions import ScoreBank, select_sample_indices
 from refbank.server.admission.merge_costs import MergeCosts, has_near_zero_rows
-from refbank.server.admission.merge_space import MergeSpace
 from refbank.server.admission.pending_work import PendingPoller, PendingWork
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
@@ -65,7 +64,7 @@ class Backlog:
         self._thread_count = merge_thread_count
         self._costs: dict[str, MergeCosts] = {}
         self._catalog.add_removal_listener(lambda name: self._costs.pop(name, None))
-        self._samplings, self._space = SingleFlight(), MergeSpace(coordinator)
+        self._samplings = SingleFlight()
         self._backlogs: dict[str, tuple[float, float]] = {}  # see _estimate_backlogs
         self._estimated_at = -math.inf
         self.workers = WorkerPool()  # not that of the merges, which would delay admission
@@ -73,6 +72,9 @@ class Backlog:
     @property
     def pending(self) -> dict[str, PendingWork]:
         return self.poller.pending
+
+    def list_tails(self) -> dict[str, Tail]:
+        return {name: work.tail for name in self.pending if (work := self._get_work(name))}
 
     def _get_costs(self, part_type: PartType) -> MergeCosts:
         name = part_type.name
@@ -223,7 +225,7 @@ class Backlog:
 
     def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
         """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
-        self._space.check_upload(self.pending, archive.part_type, row_count)
+        _check_space(archive, row_count)
         if self._get_costs(archive.part_type).has_allowance(row_count, time.monotonic()):
             return
         verdict = self._decide_admission(archive, PendingUpload(station_id, row_count))
@@ -240,7 +242,7 @@ class Backlog:
         is_screened: bool = True,
     ) -> None:
         """Count an upload toward the backlog, or raise if a publication could miss its deadline."""
-        self._space.check_upload(self.pending, archive.part_type, len(vectors))
+        _check_space(archive, len(vectors))
         is_screened = is_screened and not has_near_zero_rows(vectors)  # Screening passes those.
         name, upload = archive.name, PendingUpload(station_id, len(vectors), math.nan, is_screened)
         costs, now = self._get_costs(archive.part_type), time.monotonic()
@@ -272,6 +274,11 @@ class Backlog:
         costs.reserve_upload(contribution_id, upload, now)
         costs.renew_allowance(len(vectors), self._create_group_context(archive.part_type), now)
         self._update_estimate(name)
+
+
+def _check_space(archive: Archive, row_count: int) -> None:
+    part_type = archive.part_type
+    archive.space.check_space(part_type, 4 * part_type.dimension * row_count, row_count)
 
 
 def _create_refusal(name: str, verdict: AdmissionDecision) -> OverloadedError:

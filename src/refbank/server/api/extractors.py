@@ -49,8 +49,8 @@ class ExtractorApi:
             )
         await asyncio.to_thread(check_model, model)
         await archive.read_head()
-        digest = await asyncio.to_thread(archive.store.blobs.write, [model])
-        await archive.collector.protect_blobs([digest], archive.version)
+        digest, content = await archive.write_new_blob([model])
+        await archive.replicate_new_blob(digest, archive.version, content)
         record = msgspec.structs.replace(
             create_record(request[CREDENTIAL_KEY].subject),
             record_id=digest[:32],  # A repetition adds no record.

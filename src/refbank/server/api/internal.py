@@ -26,6 +26,7 @@ from refbank.server.api.requests import (
 from refbank.server.api.routes import NODES, Endpoint, Handler
 from refbank.server.archive.archive import Archive, StoreRequest
 from refbank.server.archive.blob_download import SIZE_HEADER
+from refbank.server.archive.disk_account import SpaceRequest
 from refbank.server.archive.prepared_compaction import CompactionRequest
 from refbank.server.archive.small_blobs import (
     MAX_SMALL_BLOB_COUNT,
@@ -40,10 +41,10 @@ from refbank.server.cluster.member_announcements import (
     REMOVAL_PATH,
 )
 from refbank.server.cluster.member_history import get_members_revision
+from refbank.server.cluster.move_space import DISK_USAGE_PATH, DiskUsage
 from refbank.server.cluster.peers import HEARTBEAT_PATH, Heartbeat
 from refbank.server.concurrency import start_background_task
 from refbank.server.identity.poller import IDENTITY_PATH
-from refbank.server.merging.compaction_space import SpaceRequest
 from refbank.server.merging.tree_tasks import SubtaskRequest, TaskRequest
 from refbank.server.node import Node
 from refbank.server.scoring.placement import StageRequest
@@ -81,6 +82,7 @@ class InternalApi:
             Endpoint("POST", part_type + "/merge-subtasks", self.run_merge_subtask, NODES),
             Endpoint("PUT", part_type + "/compaction", self.store_compaction, NODES),
             Endpoint("PUT", part_type + "/disk-reservation", self.reserve_space, NODES),
+            Endpoint("GET", DISK_USAGE_PATH, self.measure_disk_usage, NODES),
             Endpoint("PUT", part_type + "/staged", self.stage_version, NODES),
             *(Endpoint(r.method, r.path, cast(Handler, r.handler), NODES) for r in rejoin_routes),
         ]
@@ -157,8 +159,20 @@ class InternalApi:
 
     async def reserve_space(self, request: web.Request) -> web.Response:
         message, name = await read_message(request, SpaceRequest), request.match_info["part_type"]
-        reservations = self._node.compaction_space.reservations
-        return web.Response(text=reservations.reserve_bytes(name, message, time.monotonic()))
+        space = self._node.archives.space
+        return web.Response(text=space.reserve_bytes(name, message, time.monotonic()))
+
+    async def measure_disk_usage(self, request: web.Request) -> web.Response:
+        node, space = self._node, self._node.archives.space
+        await node.coordinator.refresh_catalog()  # so that it has every earlier move
+        part_type = await node.coordinator.find_part_type(request.match_info["part_type"])
+
+        def measure_usage() -> DiskUsage:
+            space.update_commitments()
+            return DiskUsage(space.measure_stored_bytes(part_type), space.measure_free_bytes())
+
+        usage = await node.disk.watch_request(asyncio.to_thread(measure_usage))
+        return create_json_response(usage)
 
     async def send_blob(self, request: web.Request) -> web.StreamResponse:
         """Stream a blob. The receiver verifies it; so does this node, to drop a corrupt copy."""

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
-
 from aiohttp import web
 
 from refbank.errors import InvalidInputError
@@ -54,6 +52,6 @@ class RecordApi:
         if not (body := await read_body(request, _MAX_BLOB_BYTES)):
             raise InvalidInputError("the body is empty; expected a blob of a backup")
         await archive.read_head()
-        digest = await asyncio.to_thread(archive.store.blobs.write, [body])
-        await archive.replicate_blobs([digest], archive.version, wait_for_all=False)
+        digest, content = await archive.write_new_blob([body])
+        await archive.replicate_new_blob(digest, archive.version, content)
         return create_json_response(digest)

@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Sequence
 
 import msgspec
+from blake3 import blake3
 
 from refbank.banks.store import PartTypeStore, list_recent_deltas
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
@@ -23,6 +24,7 @@ from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.quorum import compute_majority, is_majority
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
+from refbank.server.archive.disk_account import DiskAccount
 from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import (
@@ -57,6 +59,7 @@ _FULL_REPAIRS_PER_SECOND = 1.5  # of all nodes together; each costs the voters t
 _MAX_UNPACKED_LAG = 32  # versions; a node that lacks more first looks for packs to copy
 _BATCH_VERSION_COUNT = 64
 _BATCH_BLOB_COUNT = 4096
+_MAX_SENT_BLOB_BYTES = 5 * MAX_SMALL_UPLOAD_BYTES // 4  # with its checksums and origins
 
 
 logger = logging.getLogger(__name__)
@@ -71,6 +74,7 @@ class Archive:
         downloader: Downloader,
         part_type_id: str | None = None,
         batches: StoreBatches | None = None,
+        space: DiskAccount | None = None,
     ) -> None:
         """Every transaction on this part type's keys must go through `coordinator`."""
         self.name, self.store, self.coordinator = name, store, coordinator
@@ -78,6 +82,7 @@ class Archive:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
         self.batches = batches or StoreBatches(coordinator)
+        self.space = space or DiskAccount(store.directory.parent, coordinator)
         self.copies = EntryCopies(store.directory)
         self.orphans: list[Entry] = []  # as of the last `reconcile_copies`
         self.lost_records: list[LedgerRecord] = []  # likewise; they return without an operator
@@ -139,6 +144,20 @@ class Archive:
 
     # Replication
 
+    async def _claim_space(
+        self, request: StoreRequest, content: bytes | None
+    ) -> contextlib.AbstractContextManager[None]:
+        if not request.is_upload:
+            return contextlib.nullcontext()
+        byte_count = 0 if content is None else len(content)
+        if content is None and request.source_id != self._peers.member.node_id:
+            is_missing = await self.fetcher.find_missing_blobs(request.digests)
+            byte_count = request.byte_count if is_missing else 0
+        is_counted = self.space.has_upload(self.name, request.digests[0])
+        return self.space.claim_space(
+            self.part_type, byte_count, 0 if is_counted else request.row_count
+        )
+
     async def store_blobs(
         self, request: StoreRequest, content: bytes | None = None, *, is_small: bool = False
     ) -> None:
@@ -154,40 +173,79 @@ class Archive:
         if request.entries:
             self.notify_append()
         await self.collector.protect_blobs(request.digests, request.head_version)
-        needs_space = request.is_upload and request.source_id != self._peers.member.node_id
-        write = DiskWrite(request.digests, request.entries, content, needs_space)
+        write = DiskWrite(request.digests, request.entries, content)
         write_to_disk = functools.partial(self.batches.write_to_disk, self.store.blobs, write)
-        try:
-            await write_to_disk(is_small=is_small)
-        except MissingBlobError:
-            await self.fetcher.fetch_blobs(request.digests, request.source_id)
-            await self.fetcher.run_with_blobs(
-                lambda: write_to_disk(is_small=False), request.source_id
-            )
+        with await self._claim_space(request, content):
+            if request.row_count:
+                self.space.record_upload(
+                    self.part_type, request.digests[0], request.row_count, request.head_version
+                )
+            try:
+                await write_to_disk(is_small=is_small)
+            except MissingBlobError:
+                await self.fetcher.fetch_blobs(request.digests, request.source_id)
+                await self.fetcher.run_with_blobs(
+                    lambda: write_to_disk(is_small=False), request.source_id
+                )
+        if request.source_id != self._peers.member.node_id:
+            self.collector.record_confirmation(request.digests)
         if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
             raise UnavailableError("the node is still catching up")
 
-    async def replicate_blobs(
+    async def write_new_blob(
+        self, chunks: Sequence[bytes | memoryview], row_count: int = 0, *, is_repeated: bool = False
+    ) -> tuple[str, bytes | None]:
+        """Store a client's blob here, if it fits, and if the merge of its `row_count` rows does.
+
+        Return its digest, and its content if it is small enough to share requests and syncs.
+        With `is_repeated`, the ledger already names the blob, so it takes no further space.
+        """
+        blobs, byte_count = self.store.blobs, sum(memoryview(chunk).nbytes for chunk in chunks)
+        claim = self.space.claim_space(self.part_type, byte_count, row_count)
+        with contextlib.nullcontext() if is_repeated else claim:
+            if byte_count > _MAX_SENT_BLOB_BYTES:
+                return await asyncio.to_thread(blobs.write, chunks), None
+            write = DiskWrite([], content=(content := b"".join(chunks)))
+            await self.batches.write_to_disk(blobs, write, is_small=True)
+            return blake3(content).hexdigest(), content
+
+    async def replicate_new_blob(
         self,
-        digests: Sequence[str],
+        digest: str,
         head_version: int,
-        *,
-        wait_for_all: bool,
-        is_upload: bool = False,
         content: bytes | None = None,
+        row_count: int = 0,
+        *,
+        is_repeated: bool = False,
+    ) -> list[str]:
+        """Like `replicate_blobs`, for the result of `write_new_blob`. A node counts only if it has
+        the space."""
+        measure_blob = self.store.blobs.measure_blob
+        request = StoreRequest(
+            digests=[digest],
+            source_id=self._peers.member.node_id,
+            head_version=head_version,
+            is_upload=not is_repeated,
+            byte_count=len(content or b"") or await self.fetcher.read_locally(measure_blob, digest),
+            row_count=row_count,
+        )
+        return await self._store_on_majority(
+            request, content, wait_for_all=False, is_small=content is not None
+        )
+
+    async def replicate_blobs(
+        self, digests: Sequence[str], head_version: int, *, wait_for_all: bool
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
 
         Return that majority's DISK_RESETS keys. An acknowledgement or a commit must require the
         revisions that these keys had before this call, because a node that loses its disk
-        meanwhile refetches only what is already in the ledger. `content` is that of a small upload.
+        meanwhile refetches only what is already in the ledger.
         """
         own_id = self._peers.member.node_id
-        request = StoreRequest(
-            digests=list(digests), source_id=own_id, head_version=head_version, is_upload=is_upload
-        )
+        request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
         return await self._store_on_majority(
-            request, content, wait_for_all=wait_for_all, is_small=content is not None
+            request, None, wait_for_all=wait_for_all, is_small=False
         )
 
     async def replicate_entries(self, entries: Sequence[Entry]) -> None:
@@ -506,7 +564,8 @@ class Archive:
                 _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds, copy_count / _FULL_REPAIRS_PER_SECOND
             )
 
-    async def collect_garbage(self) -> None:
+    async def collect_garbage(self, *, after_failed_merge: bool = False) -> None:
+        """With `after_failed_merge`, also delete this node's drafts of the next version."""
         digests = await self.collector.list_loose_blobs()
         if self.compaction.is_being_written or self.is_layout_being_written:
             return
@@ -541,6 +600,8 @@ class Archive:
         # During a restore, no version references the whole history. The rest has the next turn.
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
+        if after_failed_merge:
+            await self.collector.delete_draft_blobs(unreferenced)
 
     async def confirm_missing_blobs(
         self, members: list[Member], digests: list[str], *, include_unreadable: bool = True

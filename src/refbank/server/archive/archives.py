@@ -14,6 +14,7 @@ from refbank.banks.store import PartTypeStore
 from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.messages import Problem
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.disk_account import DiskAccount
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.archive.retained_orphans import RetainedOrphans
@@ -43,7 +44,7 @@ class Archives:
         self._directory, self._coordinator, self._downloader = directory, coordinator, downloader
         self._catalog = coordinator.catalog
         self._archives: dict[str, Archive] = {}  # by part type ID, which names the directory
-        self.batches = StoreBatches(coordinator)
+        self.batches, self.space = StoreBatches(coordinator), DiskAccount(directory, coordinator)
         self._openings = SingleFlight()
         self._orphaned_ids: set[str] = set()  # of the archives that have ever had orphans
         self.appended = Signal()  # An entry has been added to a tail of this node's group.
@@ -77,7 +78,7 @@ class Archives:
             store = await asyncio.to_thread(create_store)
             coordinator = FencedCoordinator(self._coordinator, name, part_type_id)
             archive = Archive(
-                name, store, coordinator, self._downloader, part_type_id, self.batches
+                name, store, coordinator, self._downloader, part_type_id, self.batches, self.space
             )
             archive.collector.is_suspended = self.is_collection_suspended
             archive.notify_append = self.appended.notify

@@ -3,14 +3,19 @@
 Every write of a blob belongs to a transaction that is conditional on one head version H. If the
 transaction succeeds, the next version after H references the blob. So once a node has indexed a
 version above H, a blob that nothing references is garbage. Queries read from memory.
+
+A merge that fails for space brings no such version, so its recomputable blobs are deleted at once.
 """
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable, Iterable
 
+from refbank.banks.segments import decode_segment_header
+from refbank.errors import RefbankError
 from refbank.failpoints import trigger_failpoint
 from refbank.storage.blobs import BlobStore
 from refbank.storage.packs import Digests
@@ -18,6 +23,9 @@ from refbank.storage.packs import Digests
 MAX_TRACKED_BLOB_COUNT = 2**16
 _MIN_INTERVAL_SECONDS = 2.0
 _IDLE_RATIO = 100  # A store that is not packed yet is listed less often.
+# The segments of a draft that can be recomputed. Deleting one too early loses no data.
+_DRAFT_KINDS = {"shard-base", "shard-delta", "assignment-run", "checkpoint", "merge-output"}
+_MAX_HEADER_BYTES = 2**16
 
 
 class GarbageCollector:
@@ -25,6 +33,7 @@ class GarbageCollector:
         self._blobs = blobs
         self._lock = asyncio.Lock()
         self._head_versions: dict[str, int] = {}  # the highest H of any write of each blob
+        self._confirmed: set[str] = set()  # those that another node counts on
         self._startup_version: int | None = None  # bounds H for writes before this process
         self._due_at = self._listing_seconds = 0.0
         self.is_suspended: Callable[[], bool] = lambda: False
@@ -51,6 +60,23 @@ class GarbageCollector:
             for digest in digests:
                 self._head_versions[digest] = max(head_version, self._head_versions.get(digest, 0))
 
+    def record_confirmation(self, digests: Iterable[str]) -> None:
+        """Another node counts this one's copies of the protected `digests`."""
+        self._confirmed.update(digest for digest in digests if digest in self._head_versions)
+
+    def _delete_draft_blob(self, digest: str) -> None:
+        with contextlib.suppress(RefbankError):  # It is absent, or no segment.
+            kind, _, _ = decode_segment_header(self._blobs.read_range(digest, 0, _MAX_HEADER_BYTES))
+            if kind in _DRAFT_KINDS:
+                self._blobs.delete(digest)
+
+    async def delete_draft_blobs(self, unreferenced: set[str]) -> None:
+        """This node runs no merge of the part type. Another merger's stored draft stays."""
+        for digest in unreferenced if not self.is_suspended() else ():
+            async with self._lock:
+                if digest not in self._confirmed:
+                    await asyncio.to_thread(self._delete_draft_blob, digest)
+
     async def delete_unreferenced(
         self, unreferenced: set[str], head_version: int, indexed_version: int
     ) -> None:
@@ -71,5 +97,6 @@ class GarbageCollector:
                 for digest, version in self._head_versions.items()
                 if version >= indexed_version or self._startup_version >= indexed_version
             }
+            self._confirmed &= self._head_versions.keys()
         interval_seconds = max(_MIN_INTERVAL_SECONDS, _IDLE_RATIO * self._listing_seconds)
         self._due_at = time.monotonic() + interval_seconds

@@ -15,7 +15,6 @@ from refbank.protocol.ledger import Contribution
 from refbank.server.archive.entry_copies import EntryCopies
 from refbank.server.ledger.tail import Entry
 from refbank.storage.blobs import BlobStore, MissingBlobError
-from refbank.storage.disk_reserve import check_upload_space
 from refbank.system.files import sync_directory
 
 
@@ -25,12 +24,9 @@ class DiskWrite(NamedTuple):
     digests: Sequence[str]
     entries: Sequence[Entry] = ()
     content: bytes | None = None
-    needs_upload_space: bool = False
 
 
 def _write_blobs(blobs: BlobStore, write: DiskWrite) -> Path:
-    if write.needs_upload_space:
-        check_upload_space(blobs.directory, len(write.content or b""))
     if write.content is not None:
         blobs.write([write.content], syncs_directory=False)
     if missing := blobs.find_missing(write.digests):

@@ -30,11 +30,21 @@ _MAX_INLINE_BYTES = 2**22  # A worker's start or handshake would cost more than 
 _MAX_UPLOAD_BYTES = MAX_CONTRIBUTION_BYTES  # An acknowledgement must not wait for a worker.
 
 
+async def _check_cache_space(directory: Path, size_bytes: int, kept_bytes: int) -> None:
+    free_bytes = (await asyncio.to_thread(shutil.disk_usage, directory)).free
+    if size_bytes + kept_bytes > free_bytes:
+        raise InsufficientSpaceError(
+            f"the disk has {free_bytes / 1e6:,.0f} MB free; a cached blob needs "
+            f"{size_bytes / 1e6:,.0f} MB, and must leave {kept_bytes / 1e6:,.0f} MB"
+        )
+
+
 class Downloader:
     def __init__(
         self, transport: Transport, is_congested: Callable[[], bool] = lambda: False
     ) -> None:
         self.transport = transport
+        self.count_kept_bytes: Callable[[float], int] = lambda now: 0  # see DiskAccount
         self._turns, self._small_turns = TransferTurns(is_congested), TransferTurns(is_congested)
         # Deltas have their own workers, so that a publication does not wait for others' bases.
         # So has each source URL, so that it does not wait for a node with a slow link.
@@ -84,33 +94,28 @@ class Downloader:
             if failure := await workers.run_function(str(directory), function_name, *arguments):
                 raise UnavailableError(failure)
 
+        if is_cache:
+            await _check_cache_space(directory, size_bytes, self.count_kept_bytes(time.monotonic()))
         if size_bytes <= _MAX_UPLOAD_BYTES:
             return await download_in_worker(self._delta_workers[url])
         if not is_cache:
             return await download_in_worker(self._base_workers[url])
-        deadline = await self._reserve_cached_base(directory, digest, size_bytes)
+        deadline = await self._reserve_cached_base(directory, size_bytes)
         try:
             return await download_in_worker(self._base_workers[url])
         finally:
             del self._cached_bases[deadline]
             self._base_ended.notify()
 
-    async def _reserve_cached_base(self, directory: Path, digest: str, size_bytes: int) -> Deadline:
+    async def _reserve_cached_base(self, directory: Path, size_bytes: int) -> Deadline:
         """Wait until the earlier bases are complete or late, so the first bank is ready sooner."""
         async with self._base_queue:
             while deadlines := [d for d in self._cached_bases if not d.is_late(time.monotonic())]:
                 seconds = deadlines[0].late_at - time.monotonic()
                 await self._base_ended.wait_after(self._base_ended.count, seconds)
             running_bytes = sum(self._cached_bases.values())
-            free_bytes = (
-                await asyncio.to_thread(shutil.disk_usage, directory)
-            ).free - running_bytes
-            if size_bytes + CACHE_RESERVE_BYTES > free_bytes:
-                raise InsufficientSpaceError(
-                    f"the disk has {free_bytes / 1e6:,.0f} MB free; blob {digest} needs "
-                    f"{size_bytes / 1e6:,.0f} MB, and must leave "
-                    f"{CACHE_RESERVE_BYTES / 1e6:,.0f} MB"
-                )
+            kept_bytes = max(self.count_kept_bytes(time.monotonic()), CACHE_RESERVE_BYTES)
+            await _check_cache_space(directory, size_bytes, running_bytes + kept_bytes)
             deadline = Deadline(now := time.monotonic())
             deadline.start_step(size_bytes / EXPECTED_BYTES_PER_SECOND, now)
             self._cached_bases[deadline] = size_bytes

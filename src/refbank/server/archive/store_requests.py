@@ -39,7 +39,11 @@ class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
     head_version: int  # the head that the writer's transaction is conditional on; 0 for none
     entries: list[Entry] = []  # committed to the tail; see entry_copies.py
     part_type_id: str | None = None
-    is_upload: bool = False  # not yet acknowledged, so a node keeps its disk reserve from it
+    # A client's new blob, which a node stores only if its `DiskAccount` has room for it, and for
+    # merging its rows. Release 0.6.0 sends no counts.
+    is_upload: bool = False
+    byte_count: int = 0
+    row_count: int = 0
 
 
 class BatchedRequest(msgspec.Struct, frozen=True):

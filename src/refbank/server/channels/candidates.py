@@ -3,11 +3,13 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
 
 import msgspec
 
+from refbank.banks.disk_space import estimate_base_bytes
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.channels import VersionPointer
 from refbank.protocol.manifests import Manifest, list_replica_blobs
@@ -91,12 +93,18 @@ class Candidates:
         The promotion must check that it is still the candidate.
         """
         async with self._locks[archive.name]:
-            pointer = (await read_snapshot(archive.coordinator, archive.name)).state.candidate
+            snapshot = await read_snapshot(archive.coordinator, archive.name)
+            pointer = snapshot.state.candidate
             if pointer is None or pointer.digest != manifest.digest:
                 pointer = VersionPointer(manifest.version, manifest.digest)
             head_version = await self._reserve_blobs(archive, pointer)
             if await _list_missing_blobs(archive, pointer):
-                pointer = await self._rebuild_layout(archive, manifest)
+                byte_count = estimate_base_bytes(manifest.row_count, manifest.dimension)
+                claim = archive.space.claim_space(archive.part_type, byte_count)
+                # Live parts need the shards of `stable`, so those may take the reserve.
+                is_stable = manifest.digest == snapshot.stable.digest
+                with contextlib.nullcontext() if is_stable else claim:
+                    pointer = await self._rebuild_layout(archive, manifest)
             layout = await archive.read_manifest(pointer.blob_digest)
             digests = list_replica_blobs(layout)
             await archive.replicate_blobs(digests, head_version, wait_for_all=True)

@@ -33,6 +33,7 @@ COPY_WAITS = "catalog/copy-waits/"  # from a restore or a recovery on; see proto
 AWAITED_NODES = "catalog/awaited-nodes"  # scoring-only ones; absent until a restore has finished
 UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
+LAST_MOVE = "last-move"  # written by the start of each move, whose check of space depends on it
 LAST_PART_TYPE = "last-part-type"  # written by each creation, so that others can depend on none
 LAST_SIMILAR_NAMES = "last-similar-names/"  # the same, by a short hash of the name without its case
 CREDENTIALS = "credentials/"

@@ -14,7 +14,6 @@ import secrets
 import msgspec
 from msgspec.structs import replace
 
-from refbank.banks.disk_space import estimate_base_bytes
 from refbank.errors import ConflictError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.layout_rules import check_move
@@ -26,7 +25,8 @@ from refbank.server.cluster.audit_records import Attribution, format_subject
 from refbank.server.cluster.catalog import decode_epoch, decode_part_type
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.fencing import FencedCoordinator
-from refbank.server.cluster.group_choice import measure_free_bytes, select_group
+from refbank.server.cluster.group_choice import select_group
+from refbank.server.cluster.move_space import check_move_space
 from refbank.server.cluster.part_types import check_revision
 from refbank.storage.metadata import TransactionResult
 
@@ -48,7 +48,8 @@ class MoveSnapshot:
     async def read(cls, coordinator: Coordinator, name: str) -> MoveSnapshot:
         """`coordinator` is fenced to the part type's ID."""
         prefixes = (keys.PART_TYPES, keys.TOMBSTONES, keys.MOVES, keys.HOLDS)
-        reads = [keys.MEMBERS, keys.EPOCH, keys.DISK_RESETS, *(key + name for key in prefixes)]
+        reads = [keys.MEMBERS, keys.EPOCH, keys.DISK_RESETS, keys.LAST_MOVE]
+        reads += (key + name for key in prefixes)
         result = await coordinator.transact(reads=reads)
         await coordinator.refresh_catalog()
         return cls(coordinator, name, result)
@@ -65,9 +66,10 @@ class MoveSnapshot:
     def _list_reset_keys(self, group: str) -> list[str]:
         return [keys.DISK_RESETS + m.node_id for m in self._coordinator.catalog.list_group(group)]
 
-    async def write_move(self, move: Move, puts: dict[str, bytes]) -> bool:
-        """Return False if the snapshot is outdated."""
+    async def write_move(self, move: Move, puts: dict[str, bytes], *further_keys: str) -> bool:
+        """Return False if the snapshot is outdated, also in `further_keys`."""
         checked_keys = [keys.MEMBERS, keys.PART_TYPES + self.name, keys.MOVES + self.name]
+        checked_keys += further_keys
         checked_keys += self._list_reset_keys(move.target)
         puts = puts | {
             keys.MOVES + self.name: msgspec.json.encode(move),
@@ -111,23 +113,6 @@ class MoveSnapshot:
                 return
 
 
-def _check_target(coordinator: Coordinator, part_type: PartType, group: str) -> None:
-    select_group(coordinator, group, 0)
-    check_move(coordinator.catalog.list_members(), part_type.group, group)
-    head, dimension = coordinator.catalog.heads.get(part_type.name), part_type.dimension
-    byte_count = 0
-    if head is not None:
-        byte_count = (4 * dimension + 8) * head.vector_count
-        byte_count += estimate_base_bytes(head.row_count, dimension)
-    if (free_bytes := measure_free_bytes(coordinator, group)) is None:
-        raise ConflictError(f"group={group!r} has no live majority; first start its nodes")
-    if free_bytes <= byte_count:
-        raise ConflictError(
-            f"part_type={part_type.name!r} needs {byte_count / 1e6:,.0f} MB, but a majority of "
-            f"group={group!r} has {free_bytes / 1e6:,.0f} MB free for uploads"
-        )
-
-
 async def start_move(
     coordinator: Coordinator,
     part_type: PartType,
@@ -154,11 +139,15 @@ async def start_move(
         move = Move(source=source, target=group, move_id=secrets.token_hex(8))
         description = f"cancelled the move to {previous.target}"
         if group != source:
-            _check_target(coordinator, snapshot.part_type, group)
-            move, description = replace(move, state="copying"), f"group from {source} to {group}"
+            select_group(coordinator, group, 0)
+            check_move(coordinator.catalog.list_members(), source, group)
+            byte_count = await check_move_space(coordinator, snapshot.part_type, group)
+            move = replace(move, state="copying", byte_count=byte_count)
+            description = f"group from {source} to {group}"
         puts = attribution.encode_puts(format_subject("part-type", name), "move", description)
         # The new revision makes a delayed earlier request fail.
         puts[keys.PART_TYPES + name] = msgspec.json.encode(snapshot.part_type)
-        if await snapshot.write_move(move, puts):
+        puts[keys.LAST_MOVE] = name.encode()
+        if await snapshot.write_move(move, puts, keys.LAST_MOVE):
             trigger_failpoint("move-after-start")
             return move

@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import dataclasses
+import functools
 import logging
 
 import msgspec
-from blake3 import blake3
 
 from refbank.banks.contributions import encode_contribution
 from refbank.cluster_clock import get_cluster_time
@@ -27,7 +27,6 @@ from refbank.protocol.removals import convert_to_stored, resolve_removals, unite
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
-from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_head, decode_part_type
@@ -54,7 +53,6 @@ from refbank.server.ledger.snapshot import LedgerSnapshot, list_removal_keys
 from refbank.server.ledger.tail import Entry, encode_entries
 from refbank.server.review.held_upload_writer import HeldUploadWriter
 from refbank.server.review.screening import Screens, encode_approval
-from refbank.storage.disk_reserve import check_upload_space
 from refbank.storage.metadata import TransactionResult
 from refbank.vectors import Vectors, compute_vectors_digest
 
@@ -156,27 +154,22 @@ class Ingest(Ledger):
 
     async def _write_blob(self, upload: Upload, vectors: Vectors) -> tuple[str, bytes | None]:
         """Return the blob's digest, and its content if it is small."""
-
-        def write_large_blob() -> str:
-            check_upload_space(blobs.directory, vectors.nbytes)
-            return blobs.write(encode_contribution(vectors, upload.digest, upload.origins))
-
-        blobs = self._archive.store.blobs
-        if vectors.nbytes <= MAX_SMALL_UPLOAD_BYTES:
-            content = b"".join(encode_contribution(vectors, upload.digest, upload.origins))
-            if len(content) <= 2 * MAX_SMALL_UPLOAD_BYTES:  # with its origins
-                write = DiskWrite([], content=content, needs_upload_space=True)
-                await self._archive.batches.write_to_disk(blobs, write, is_small=True)
-                return blake3(content).hexdigest(), content
-        return await asyncio.to_thread(write_large_blob), None
+        encode = functools.partial(encode_contribution, vectors, upload.digest, upload.origins)
+        is_small = vectors.nbytes <= MAX_SMALL_UPLOAD_BYTES
+        chunks = encode() if is_small else await asyncio.to_thread(encode)
+        return await self._archive.write_new_blob(chunks, len(vectors))
 
     async def _replicate_blob(
-        self, snapshot: TransactionResult, blob: str, content: bytes | None = None
+        self,
+        snapshot: TransactionResult,
+        blob: str,
+        content: bytes | None = None,
+        row_count: int = 0,
     ) -> list[str]:
         trigger_failpoint("ingest-after-local-write")
         head = decode_head(snapshot.records, self._name)
-        reset_keys = await self._archive.replicate_blobs(
-            [blob], head.version if head else 0, wait_for_all=False, is_upload=True, content=content
+        reset_keys = await self._archive.replicate_new_blob(
+            blob, head.version if head else 0, content, row_count
         )
         trigger_failpoint("ingest-after-replication")
         return reset_keys
@@ -192,7 +185,9 @@ class Ingest(Ledger):
         name, rows = self._name, upload.rows
         if was_lost := entry.was_orphan or entry.resent_at is not None:
             await retract_if_selected(self._archive, entry.receipt)
-        reset_keys = await self._replicate_blob(snapshot.result, entry.blob, content)
+        reset_keys = await self._replicate_blob(
+            snapshot.result, entry.blob, content, entry.receipt.row_count
+        )
         targets = rows.list_targets()
         entries: list[Entry] = [*filter(None, [upload.audit_record]), entry]
         if uses_side_tables(snapshot.records):  # A merger of release 0.5.0 resolves nothing.

@@ -14,8 +14,9 @@ import msgspec
 from blake3 import blake3
 
 from refbank.banks.contributions import encode_contribution
+from refbank.banks.disk_space import measure_spare_bytes
 from refbank.concurrency import gather_or_cancel
-from refbank.errors import ConflictError, RefbankError
+from refbank.errors import ConflictError, RefbankError, UnavailableError
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.records import (
     KeptCopies,
@@ -31,7 +32,6 @@ from refbank.protocol.records import (
     unite_records,
 )
 from refbank.server.archive.archive import Archive
-from refbank.server.archive.disk_writes import DiskWrite
 from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import decode_first_version, decode_head
@@ -77,6 +77,19 @@ class Change:
 Outcome = LedgerRecord | RefbankError | None
 
 
+def _encode_patches(patches: Vectors | memoryview) -> tuple[list[bytes | memoryview], str]:
+    """Return the chunks of the blob, and its digest."""
+    chunks: list[bytes | memoryview] = (
+        [patches]
+        if isinstance(patches, memoryview)
+        else encode_contribution(patches, compute_vectors_digest(patches), None)
+    )
+    hasher = blake3()
+    for chunk in chunks:
+        hasher.update(chunk)
+    return chunks, hasher.hexdigest()
+
+
 class RecordSet(Ledger):
     async def _read_snapshot(self, *further_keys: str) -> LedgerSnapshot:
         name = self._name
@@ -88,41 +101,43 @@ class RecordSet(Ledger):
 
     # Additions
 
-    async def _replicate_blobs(
-        self, snapshot: LedgerSnapshot, digests: list[str], content: bytes | None = None
-    ) -> list[str]:
+    async def _replicate_blobs(self, snapshot: LedgerSnapshot, digests: list[str]) -> list[str]:
         """Return the keys on which the append that refers to `digests` must be conditional."""
         if not digests:
             return []
         head = decode_head(snapshot.records, self._name)
         version = head.version if head else 0
-        return await self._archive.replicate_blobs(
-            digests, version, wait_for_all=False, content=content
+        return await self._archive.replicate_blobs(digests, version, wait_for_all=False)
+
+    def _needs_version(self, snapshot: LedgerSnapshot, *, frees_blobs: bool = False) -> bool:
+        """Records wait for the next version. They never start a first one, which would be empty.
+
+        Only a version frees a replaced record's blob, and on full disks no upload brings one.
+        """
+        values = (r.value for key, r in snapshot.records.items() if key.startswith(keys.RECORDS))
+        return self._head_key in snapshot.records and (
+            sum(map(len, values)) > MAX_IDLE_TAIL_BYTES
+            or (frees_blobs and measure_spare_bytes(self._archive.store.directory) < 0)
         )
 
-    def _needs_version(self, snapshot: LedgerSnapshot) -> bool:
-        """Records wait for the next version. They never start a first one, which would be empty."""
-        values = (r.value for key, r in snapshot.records.items() if key.startswith(keys.RECORDS))
-        return self._head_key in snapshot.records and sum(map(len, values)) > MAX_IDLE_TAIL_BYTES
-
     async def _store_blob(
-        self, snapshot: LedgerSnapshot, patches: Vectors | memoryview
+        self, snapshot: LedgerSnapshot, patches: Vectors | memoryview, earlier: LedgerRecord | None
     ) -> tuple[str, list[str]]:
         """Store the patches on a majority, which keeps them at least until the next version.
 
         Return their digest, and the keys on which the append that refers to it must be conditional.
+        A full disk refuses them, unless the key's `earlier` record has the same ones.
         """
-        archive, content = self._archive, None
-        if isinstance(patches, memoryview):
-            digest = await asyncio.to_thread(archive.store.blobs.write, [patches])
-        elif patches.nbytes <= MAX_SMALL_UPLOAD_BYTES:  # It shares its requests and syncs.
-            content = b"".join(encode_contribution(patches, compute_vectors_digest(patches), None))
-            digest, write = blake3(content).hexdigest(), DiskWrite([], content=content)
-            await archive.batches.write_to_disk(archive.store.blobs, write, is_small=True)
-        else:
-            digest = await asyncio.to_thread(archive.store.write_contribution, patches)
+        archive, head = self._archive, decode_head(snapshot.records, self._name)
+        encode = functools.partial(_encode_patches, patches)
+        is_small = patches.nbytes <= MAX_SMALL_UPLOAD_BYTES
+        chunks, digest = encode() if is_small else await asyncio.to_thread(encode)
+        is_repeated = earlier is not None and earlier.blob == digest
+        _, content = await archive.write_new_blob(chunks, is_repeated=is_repeated)
         await archive.collector.protect_blobs([digest], archive.version)
-        return digest, await self._replicate_blobs(snapshot, [digest], content)
+        return digest, await archive.replicate_new_blob(
+            digest, head.version if head else 0, content, is_repeated=is_repeated
+        )
 
     def _decide_change(
         self, change: Change, latest: LatestRecords, tail_ids: Collection[str], first_version: int
@@ -149,9 +164,13 @@ class RecordSet(Ledger):
 
     def _decide_changes(
         self, snapshot: LedgerSnapshot, changes: Sequence[Change]
-    ) -> list[Update | Outcome]:
-        """Return for each change its update, its error, or else the latest record of its key."""
+    ) -> tuple[list[Update | Outcome], list[LedgerRecord | None]]:
+        """Return for each change its update, its error, or else the latest record of its key.
+
+        The second list has each key's record before the changes.
+        """
         latest, decisions = LatestRecords(self._compute_latest(snapshot)), list[Update | Outcome]()
+        earlier = [latest.get(change.key) for change in changes]
         tail_ids = {record.record_id for record in snapshot.tail.records}
         first_version = decode_first_version(snapshot.records)
         for change in changes:
@@ -161,15 +180,23 @@ class RecordSet(Ledger):
                 decisions.append(update or latest.get(change.key))
             except RefbankError as error:
                 decisions.append(error)
-        return decisions
+        return decisions, earlier
 
     async def _store_patches(
-        self, snapshot: LedgerSnapshot, change: Change, decision: Update | Outcome
-    ) -> tuple[str | None, list[str]]:
+        self,
+        snapshot: LedgerSnapshot,
+        change: Change,
+        decision: Update | Outcome,
+        earlier: LedgerRecord | None,
+    ) -> tuple[Update | Outcome, str | None, list[str]]:
+        """A change whose blob is refused gets that error, and does not fail the others."""
         has_blob = isinstance(decision, LedgerRecord) and decision.blob is not None
         if change.patches is not None and (has_blob or isinstance(decision, Update)):
-            return await self._store_blob(snapshot, change.patches)
-        return None, []
+            try:
+                return decision, *await self._store_blob(snapshot, change.patches, earlier)
+            except UnavailableError as error:
+                return error, None, []
+        return decision, None, []
 
     def _encode_gate_revision(
         self, snapshot: LedgerSnapshot, records: Sequence[LedgerRecord]
@@ -193,12 +220,13 @@ class RecordSet(Ledger):
         marker_keys = [keys.format_record_marker_key(name, change.key) for change in changes]
         while True:
             snapshot = await self._read_snapshot(keys.FIRST_VERSION, channel_key, *marker_keys)
-            decisions = await asyncio.to_thread(self._decide_changes, snapshot, changes)
+            decisions, earlier = await asyncio.to_thread(self._decide_changes, snapshot, changes)
             store_patches = functools.partial(self._store_patches, snapshot)
-            stored = await gather_or_cancel(map(store_patches, changes, decisions))
-            checked_keys = [key for _, reset_keys in stored for key in reset_keys]
+            stored = await gather_or_cancel(map(store_patches, changes, decisions, earlier))
+            decisions = [decision for decision, _, _ in stored]
+            checked_keys = [key for _, _, reset_keys in stored for key in reset_keys]
             outcomes, entries, puts = list[Outcome](), list[LedgerRecord](), dict[str, bytes]()
-            for decision, (blob, _), marker_key in zip(decisions, stored, marker_keys, strict=True):
+            for (decision, blob, _), marker_key in zip(stored, marker_keys, strict=True):
                 if isinstance(decision, Update):
                     if decision.is_exclusive:
                         checked_keys.append(keys.format_removal_revision_key(name))
@@ -212,12 +240,17 @@ class RecordSet(Ledger):
             if any(is_gate_key(item.record.key) and not item.is_routine for item in updates):
                 puts |= self._encode_gate_revision(snapshot, [item.record for item in updates])
                 checked_keys.append(channel_key)
+            replaced = (
+                record
+                for record, (decision, blob, _) in zip(earlier, stored, strict=True)
+                if isinstance(decision, Update) and record and record.blob not in (None, blob)
+            )
             if not puts or await self.append_to_tail(
                 snapshot,
                 {},
                 checked_keys,
                 overwrites=puts,
-                needs_version=self._needs_version(snapshot),
+                needs_version=self._needs_version(snapshot, frees_blobs=any(replaced)),
             ):
                 if entries:
                     await self._archive.replicate_entries(entries)

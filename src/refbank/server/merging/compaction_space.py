@@ -5,70 +5,27 @@ from __future__ import annotations
 import asyncio
 import time
 from collections.abc import Mapping
-from pathlib import Path
-from typing import Literal
 
-import msgspec
-
-from refbank.banks.disk_space import InsufficientSpaceError, check_spare_space, estimate_base_bytes
+from refbank.banks.disk_space import InsufficientSpaceError, estimate_base_bytes
 from refbank.errors import ConflictError, RefbankError
 from refbank.protocol.messages import Member
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.disk_account import DiskAccount, SpaceRequest, Writer
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import start_background_task
 from refbank.server.scoring.placement import Placement
 
-Writer = Literal["compaction", "merge", "resize"]
-
-_EXPIRY_SECONDS = 1800.0  # of a reservation whose builder has failed without releasing it
 _CALL_TIMEOUT_SECONDS = 5.0
 
 
-class SpaceRequest(msgspec.Struct, frozen=True, kw_only=True):
-    """It replaces the part type's earlier reservation for the same writer."""
-
-    writer: Writer
-    byte_count: int  # 0 releases it
-
-
-class DiskReservations:
-    """This node's space that bases are about to take. Uploads are not limited by it."""
-
-    def __init__(self, data_directory: Path, *, stores_uploads: bool = True) -> None:
-        self._directory, self._stores_uploads = data_directory, stores_uploads
-        self._reservations: dict[tuple[str, Writer], tuple[int, float]] = {}  # bytes, expiry time
-
-    def count_reserved_bytes(self, now: float) -> int:
-        return sum(size for size, end in self._reservations.values() if now < end)
-
-    def reserve_bytes(self, part_type: str, request: SpaceRequest, now: float) -> str:
-        """Return the reason for a refusal, or "" if the space is reserved."""
-        self._reservations.pop(key := (part_type, request.writer), None)
-        if request.byte_count:
-            reserved_bytes = self.count_reserved_bytes(now)
-            try:
-                check_spare_space(
-                    self._directory,
-                    reserved_bytes + request.byte_count,
-                    stores_uploads=self._stores_uploads,
-                )
-            except InsufficientSpaceError as error:
-                return str(error)
-            self._reservations[key] = request.byte_count, now + _EXPIRY_SECONDS
-        return ""
-
-
 class CompactionSpace:
-    def __init__(self, peers: Peers, placement: Placement, data_directory: Path) -> None:
-        self._peers, self._placement = peers, placement
-        self.reservations = DiskReservations(
-            data_directory, stores_uploads=not peers.member.is_scoring_only
-        )
+    def __init__(self, peers: Peers, placement: Placement, account: DiskAccount) -> None:
+        self._peers, self._placement, self._account = peers, placement, account
         self._holders: dict[tuple[str, Writer], set[Member]] = {}
 
     async def _request_space(self, member: Member, name: str, request: SpaceRequest) -> str:
         if member == self._peers.member:
-            return self.reservations.reserve_bytes(name, request, time.monotonic())
+            return self._account.reserve_bytes(name, request, time.monotonic())
         try:
             reply = await self._peers.call_peer(
                 member,
@@ -77,7 +34,11 @@ class CompactionSpace:
                 message=request,
                 timeout_seconds=_CALL_TIMEOUT_SECONDS,
             )
-        except RefbankError:  # It is unreachable, or runs a release without reservations.
+        except RefbankError:  # One slow node must not stop compactions, so its report decides.
+            state = self._peers.get_state(member)
+            free_bytes = state.upload_space_bytes if state else None
+            if free_bytes is not None and free_bytes < request.byte_count:
+                return f"the disk has {free_bytes / 1e6:,.0f} MB for uploads"
             return ""
         return reply.decode()
 

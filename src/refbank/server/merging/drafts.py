@@ -15,6 +15,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import Head
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.group_choice import measure_free_bytes
 from refbank.server.ledger.tail import Tail
 from refbank.server.merging.compaction_space import CompactionSpace
 from refbank.server.merging.divided_merge import DividedMerge
@@ -22,6 +23,9 @@ from refbank.server.merging.progress import MergeTracker
 from refbank.server.merging.tree_tasks import TreeRunner
 from refbank.server.scoring.placement import Placement
 from refbank.server.workers.pool import WorkerPool
+
+# Of the group's space for uploads, which several merges share. Small deltas are always combined.
+_COMBINATION_SHARE, _MIN_COMBINATION_BYTES = 1 / 8, 2**20
 
 
 @dataclass(frozen=True)
@@ -83,6 +87,11 @@ class DraftBuilder:
             return False
         return True
 
+    def _compute_combination_limit(self) -> float:
+        free_bytes = measure_free_bytes(self.services.coordinator, self.part_type.group) or 0
+        free_bytes -= self.archive.space.count_pending_bytes(time.monotonic())
+        return max(_COMBINATION_SHARE * free_bytes, _MIN_COMBINATION_BYTES)
+
     async def _run_tree(self, merge: DividedMerge, new: Tail, base: Manifest | None) -> list[str]:
         await self.archive.fetcher.fetch_blobs(base.list_blobs() if base else [])
         tree = plan_merge_tasks(
@@ -126,6 +135,7 @@ class DraftBuilder:
                     recompute=recompute,
                     compaction=self.compaction,
                     may_compact=may_compact,
+                    max_combined_bytes=self._compute_combination_limit(),
                     duplicate_radius=self.duplicate_radius,
                     min_vector_id=self._min_vector_id,
                     group=merge.create_worker_group(),

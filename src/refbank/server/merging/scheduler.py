@@ -11,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 
+from refbank.errors import RefbankError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member, PartType
@@ -276,7 +277,7 @@ class MergeScheduler:
         self._publications[name] = publication
         workers.supervisors[name] = publication.tracker
         merge = asyncio.create_task(publication.publish_version(self._get_steady_round(name, work)))
-        renewal = asyncio.create_task(lease.renew_until_outdated())
+        renewal, has_failed = asyncio.create_task(lease.renew_until_outdated()), False
         try:
             # A thread that waits for a stalled disk would keep the part type's worker.
             await self._disk.watch_merge_step(
@@ -288,6 +289,7 @@ class MergeScheduler:
             logger.info("%s", error)
         except Exception:
             _record_failure(work)
+            has_failed = True
             raise
         finally:
             del self._publications[name], workers.supervisors[name]
@@ -299,6 +301,13 @@ class MergeScheduler:
             head = self._catalog.heads.get(name)
             if head is None or head.version != publication.tracker.version:  # A commit ends it.
                 await lease.release()
+            if has_failed and not publication.is_committing:  # Otherwise it may have committed.
+                await self._delete_drafts(archive)
+
+    async def _delete_drafts(self, archive: Archive) -> None:
+        """The next attempt writes its blobs again, and they would not fit beside these."""
+        with contextlib.suppress(RefbankError, OSError):
+            await self._disk.watch_request(archive.collect_garbage(after_failed_merge=True))
 
 
 def _record_failure(work: PendingWork) -> None:

@@ -91,9 +91,10 @@ class HeldUploadWriter:
         blobs = self._archive.store.blobs
         spare_bytes = await asyncio.to_thread(measure_spare_bytes, blobs.directory)
         check_quota(review, held, self._archive.part_type.dimension, spare_bytes)
-        blob = await asyncio.to_thread(
-            held_uploads.write_held_blob, blobs, upload.contribution_id, vectors, upload.origins
-        )
+        with self._archive.space.claim_space(self._archive.part_type, vectors.nbytes):
+            blob = await asyncio.to_thread(
+                held_uploads.write_held_blob, blobs, upload.contribution_id, vectors, upload.origins
+            )
         reset_keys = await self._replicate_blob(snapshot, blob)
         checked_keys = [keys.HEADS + self._name, *checked_keys, *reset_keys]
         held_key, reservation_key = held_uploads.list_held_keys(review)

@@ -6,11 +6,12 @@ disk in turn. So a node declines the shards that do not fit, and the plan assign
 
 from __future__ import annotations
 
-import contextlib
 import shutil
 from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
+
+from refbank.storage.disk_reserve import measure_directory_bytes
 
 
 @dataclass(frozen=True)
@@ -19,16 +20,8 @@ class DiskUsage:
     stored_bytes: Mapping[str, int]  # cached blobs and partial downloads, by part type
 
 
-def _measure_directory_bytes(directory: Path) -> int:
-    byte_count = 0
-    for path in directory.glob("*"):
-        with contextlib.suppress(FileNotFoundError):
-            byte_count += 512 * path.stat().st_blocks
-    return byte_count
-
-
 def measure_disk_usage(data_directory: Path, blob_directories: Mapping[str, Path]) -> DiskUsage:
-    stored_bytes = {name: _measure_directory_bytes(path) for name, path in blob_directories.items()}
+    stored_bytes = {name: measure_directory_bytes(path) for name, path in blob_directories.items()}
     return DiskUsage(shutil.disk_usage(data_directory).free, stored_bytes)
 
 

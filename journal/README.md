@@ -134,6 +134,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 ## Metadata, identity and recovery
 
 - [Decisions leave the cluster before success is reported](backup-follower.md)
+- [A follower copies uploads before their version](backed-up-uploads.md)
 - [Backups to S3](backup-to-s3.md)
 - [Random part type IDs and epochs](explicit-identity.md)
 - [Cluster identity](cluster-identity.md)

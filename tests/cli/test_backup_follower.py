@@ -395,6 +395,7 @@ def test_a_cluster_that_is_behind_the_backup_is_refused(
             assert "part-type delete hood" in cli.read_error("restore", BACKUP, "--decisions-only")
             client.delete_part_type("hood")
         elif lost == "version":  # The backup has proved the rollback.
+            assert "cluster recover" in error_output
             behind.stop_node(0)
             cli.read_text("cluster", "recover", "--yes", "--config", behind.get_config_path(0))
             behind.start_node(0)

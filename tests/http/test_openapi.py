@@ -138,7 +138,7 @@ def test_every_operation_answers_as_described(
     call("add_station_entries", [entry], **door, station_id="s1")
     assert len(call("list_audit_entries", **door, action="override")) == 1
     call("add_cluster_records", call("list_cluster_records"))
-    call("keep_near_copies", {}, **contribution, reason="normal")
+    call("keep_near_copies", {"vector_ids": []}, **contribution, reason="normal")
     for operation_id in ("get_part_type", "get_route", "get_head", "list_stations"):
         call(operation_id, **door)
     for operation_id in (

@@ -578,8 +578,12 @@ class BackupPass:
             message = f"the backup is complete, but the status does not show that: {error}"
             print(f"warning: {message}", file=sys.stderr)
 
-    def _present_heads(self) -> None:
-        """Be a witness: a cluster that has gone back in time unnoticed stops publishing."""
+    def _present_heads(self) -> list[str]:
+        """Be a witness: a cluster that has gone back in time unnoticed stops publishing.
+
+        Return the cluster's message for each head that proves this.
+        """
+        checks = []
         entries = (
             read_backup_index(self.directory).entries if has_backup_index(self.directory) else ()
         )
@@ -587,7 +591,8 @@ class BackupPass:
         for head in filter(None, (entry.signed_head for entry in entries)):
             if get_cluster_id((statement := read_statement(head)).cluster) == cluster_id:
                 with contextlib.suppress(NotFoundError):  # The part type is deleted.
-                    self.client.check_signed_head(statement.part_type.name, head)
+                    checks.append(self.client.check_signed_head(statement.part_type.name, head))
+        return [check.message for check in checks if check.outcome == "lost" and check.message]
 
     def update_backup(self) -> BackupIndex:
         """An interruption at any point leaves a backup that is as complete as before."""
@@ -598,9 +603,11 @@ class BackupPass:
             try:
                 return self._write_index(tombstones, pruned_ids, position)
             except RefbankError as error:
-                if isinstance(error, ConflictError):
-                    with contextlib.suppress(RefbankError):  # The refusal is the better message.
-                        self._present_heads()
+                messages = []
+                with contextlib.suppress(RefbankError):  # The refusal is the better message.
+                    messages = self._present_heads() if isinstance(error, ConflictError) else []
+                if messages:
+                    raise ConflictError(f"{error}. Before that: {messages[0]}") from error
                 # A deletion can fail any step. The next attempt reuses the copied blobs.
                 earlier, tombstones = tombstones, tuple(self.client.list_deleted_part_types())
                 if tombstones == earlier:

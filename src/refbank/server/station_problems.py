@@ -256,7 +256,8 @@ def _find_reported_problems(
             kind="station_incomplete_batches",
             subject=subject,
             message=f"Station {received.station_id} has evicted {count} approval batches of "
-            f"{part_type} with patches that only removed rows covered, so such parts may fail: "
+            f"{part_type} with patches that only removed rows covered, or whose acknowledged "
+            "upload a restore or a recovery has lost, so such parts may fail: "
             f"{', '.join(map(str, batch_ids))}{', ...' * (count > len(batch_ids))}. Look at their "
             "images, then approve each again, or dismiss it with confirm_batch.",
         )

@@ -8,6 +8,8 @@ journal/evicted-covers.md.
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -98,6 +100,11 @@ class EvictedCovers:
             f"DELETE FROM evicted_covers WHERE vector_id IN (SELECT vector_id {removed})",
         ):
             self._run_query(statement, bounds)
+
+    def mark_uncovered(self, batch_ids: Iterable[int]) -> None:
+        """Also for the rows of a lost upload that cannot be resent. ID 0 is an unknown batch."""
+        for batch_id in set(batch_ids) - {0}:
+            self._run_query("REPLACE INTO uncovered_batches VALUES (?)", batch_id)
 
     def list_uncovered_batch_ids(self) -> list[int]:
         statement = (

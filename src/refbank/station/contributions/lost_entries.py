@@ -28,11 +28,13 @@ def rebuild_entry(database: Database, reference_set: ReferenceSet, entry: Outbox
     If all of them are stored, it gets its original rows in their order. It then keeps its
     contribution ID, so it is not screened again, and a retraction can be repeated by that ID.
     """
-    outbox = Outbox(database)
+    outbox, mark_batches = Outbox(database), reference_set.mark_incomplete
+    if entry.was_acknowledged:  # The status lists these.
+        mark_batches = reference_set.evicted_covers.mark_uncovered
     with database.open_transaction():
         fingerprints, origins = read_row_origins(reference_set, outbox, entry)
         outbox.delete_vectors(entry)
-        reference_set.mark_incomplete({*entry.batch_ids} - {*reference_set.list_batch_ids()})
+        mark_batches({*entry.batch_ids} - {*reference_set.list_batch_ids()})
         if len(fingerprints) == 0:  # The recheck decides which of these patches are uncovered.
             _recheck_patches(reference_set, {*entry.batch_ids})
             return
@@ -44,6 +46,6 @@ def rebuild_entry(database: Database, reference_set: ReferenceSet, entry: Outbox
             is_found = (indices >= 0) & (batch_ids == segment.batch_id)
             vectors[is_found] = patches[indices[is_found]]
             is_stored |= is_found
-        reference_set.mark_incomplete(set(batch_ids[~is_stored].tolist()))
+        mark_batches(set(batch_ids[~is_stored].tolist()))
         if is_stored.any():
             outbox.write_vectors(entry, vectors[is_stored], batch_ids[is_stored])

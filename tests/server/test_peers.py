@@ -1,17 +1,24 @@
 import asyncio
+import random
+import time
 from collections import Counter
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
 from refbank.cluster_clock import ClusterClock
+from refbank.errors import InvalidInputError
+from refbank.protocol.limits import MAX_JSON_BYTES, MAX_PART_TYPE_COUNT, MAX_SHARD_COUNT
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError
-from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
-from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT
+from refbank.server.cluster import heartbeat_tree
+from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog, CatalogUpdate
+from refbank.server.cluster.heartbeat_tree import MAX_CHILD_COUNT, StateReplica, StateTable
 from refbank.server.cluster.node_state import LoadedShards
 from refbank.server.cluster.peers import HEARTBEAT_INTERVAL_SECONDS, Heartbeat, NodeState, Peers
+from refbank.storage.metadata import Record
 
 OWN = Member(node_id="own", url="http://own")
 VOTER = Member(node_id="voter", url="http://voter")
@@ -212,3 +219,109 @@ def test_heartbeats_carry_only_the_changes_of_loaded_banks(network):
         assert set_loaded(node_id, loaded=changed) < whole_size / 2
         network.nodes["n3"] = network.create_peers(network.members[3])  # It restarts.
         set_loaded(node_id, loaded=loaded)
+
+
+def create_loaded(bank_count, version=1):
+    shards = LoadedShards(version, tuple(range(MAX_SHARD_COUNT)))
+    return {f"{index:064}": shards for index in range(bank_count)}
+
+
+def test_no_heartbeat_exceeds_its_limit_with_all_part_types_at_their_largest(network):
+    """After a voter's restart, its children send the banks of all of their descendants again."""
+    network.catalog.feature_level = FEATURE_LEVEL
+    del network.members[40:]
+    network.nodes = {m.node_id: network.nodes[m.node_id] for m in network.members}
+    network.stopped_ids = network.states.keys() - network.nodes.keys()
+    member, loaded = network.members[39], create_loaded(MAX_PART_TYPE_COUNT)
+    state = network.states["n39"] = msgspec.structs.replace(network.states["n39"], loaded=loaded)
+
+    def run_until_known(node_ids):
+        for _ in range(200):
+            network.run_rounds(1)
+            if all(network.nodes[node_id].get_state(member) == state for node_id in node_ids):
+                return
+        raise AssertionError("the state has not arrived")
+
+    run_until_known(["n0"])
+    network.nodes["n0"] = network.create_peers(network.members[0])
+    network.run_rounds(5)
+    assert len(network.list_live_ids("n0")) == 40 and not network.nodes["n0"].has_current_view
+    run_until_known(["n0"])
+    network.run_rounds(5)
+    assert network.nodes["n0"].has_current_view
+    assert max(network.message_sizes) < MAX_JSON_BYTES // 2
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_pages_converge_despite_changes_and_lost_messages(monkeypatch, seed):
+    monkeypatch.setattr(heartbeat_tree, "MAX_PAGE_BYTES", 200)
+    generator, table, replica, cursor = random.Random(seed), StateTable(), StateReplica(), ("", 0)
+
+    def create_random_state(node_id):
+        names = generator.sample("abcdefghijkl", generator.randrange(12))
+        loaded = {name: LoadedShards(generator.randrange(2), (0,)) for name in names}
+        return msgspec.structs.replace(create_state(SCORER), node_id=node_id, loaded=loaded)
+
+    for step in range(100):
+        if step < 70 and generator.random() < 0.5:
+            values = {k: v for k, v in table.values.items() if generator.random() < 0.9}
+            table = table if generator.random() < 0.9 else StateTable()
+            node_id = generator.choice("xyz")
+            table.replace_values(values | {node_id: create_random_state(node_id)})
+        replica.apply_changes(changes := table.list_changes(cursor, splits_loaded=True))
+        if not changes.has_more and replica.cursor == changes.cursor:
+            assert replica.values == table.values
+        if step >= 70 or generator.random() < 0.7:
+            cursor = replica.cursor
+    assert replica.values == table.values
+
+
+def test_a_copy_keeps_its_banks_until_the_last_page_of_another_table():
+    replica, loaded = StateReplica(), create_loaded(500)
+    state = msgspec.structs.replace(create_state(SCORER), loaded=loaded)
+    for is_first in (True, False):
+        (table := StateTable()).replace_values({"scorer": state})
+        replica.apply_changes(table.list_changes(replica.cursor, splits_loaded=True))
+        assert replica.is_partial == is_first == (replica.values["scorer"] != state)
+        for _ in range(10):
+            replica.apply_changes(table.list_changes(replica.cursor, splits_loaded=True))
+        assert replica.values == {"scorer": state} and not replica.is_partial
+
+
+async def test_a_large_catalog_update_arrives_beside_the_heartbeats(tmp_path):
+    catalogs = [Catalog(tmp_path / name, [VOTER, SCORER]) for name in ("voter", "scorer")]
+    update = CatalogUpdate(
+        position=(0, 1), after_revision=0, records={"a": Record(bytes(2**18), 1)}
+    )
+    catalogs[0].create_update = lambda _: update
+    catalogs[0].record_confirmation(time.monotonic())
+    catalogs[1].apply_peer_update = Mock()
+    voter = Peers(VOTER, catalogs[0], None, lambda: create_state(VOTER))
+    is_downloaded = asyncio.Event()
+
+    async def request_json(url, method, path, reply_type, *, message, timeout_seconds):
+        reply = voter.answer_heartbeat(message)
+        assert len(msgspec.json.encode(reply)) < 2000
+        return reply
+
+    async def request_bytes(*_, **__):
+        await is_downloaded.wait()
+        return msgspec.json.encode(update)
+
+    transport = SimpleNamespace(request_json=request_json, request_bytes=request_bytes)
+    scorer = Peers(SCORER, catalogs[1], transport, lambda: create_state(SCORER))
+    await scorer.send_heartbeats()
+    assert scorer.get_state(VOTER) and catalogs[1].get_age_seconds() is None
+    is_downloaded.set()
+    await asyncio.gather(*scorer._catalog_fetches.tasks.values())
+    catalogs[1].apply_peer_update.assert_called_with(update)
+    old_request = Heartbeat(state=create_state(SCORER), position=(0, 0))  # of release 0.6.0
+    assert voter.answer_heartbeat(old_request).catalog == update
+
+
+async def test_a_refused_heartbeat_is_logged_once(peers, caplog):
+    refusal = InvalidInputError("the body has 2000000 bytes")
+    peers._transport = SimpleNamespace(request_json=AsyncMock(side_effect=refusal))
+    for _ in range(2):
+        await peers._exchange_heartbeat(VOTER, False)
+    assert caplog.messages == [f"node voter refuses this node's heartbeats: {refusal}"]

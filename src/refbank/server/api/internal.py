@@ -57,6 +57,7 @@ class CatalogQuery(msgspec.Struct, frozen=True):
 
     epoch: int = 0
     revision: int = 0
+    is_cached: bool = False  # As in a heartbeat, the answer then needs no quorum.
 
 
 class InternalApi:
@@ -92,7 +93,9 @@ class InternalApi:
         return await self._node.disk.watch_request(opening)
 
     async def answer_heartbeat(self, request: web.Request) -> web.Response:
-        heartbeat, credential = await read_message(request, Heartbeat), request[CREDENTIAL_KEY]
+        # A node of release 0.6.0 sends all of its descendants' banks at once.
+        heartbeat = await read_message(request, Heartbeat, _MAX_MESSAGE_BYTES)
+        credential = request[CREDENTIAL_KEY]
         if credential.role == "scorer" and heartbeat.state.node_id != credential.subject:
             raise AuthenticationError(
                 f"node {credential.subject} may not send the heartbeat of "
@@ -104,7 +107,9 @@ class InternalApi:
         is_stale = node.rejoin is not None and node.rejoin.is_stale
         # A node without storage would score from its first catalog, however old.
         if is_stale and heartbeat.position == (0, 0) and not (sender and sender.group):
-            reply = msgspec.structs.replace(reply, catalog=None, catalog_age_seconds=None)
+            reply = msgspec.structs.replace(
+                reply, catalog=None, catalog_age_seconds=None, has_large_catalog=False
+            )
         return create_json_response(reply)
 
     async def get_identity(self, _: web.Request) -> web.Response:
@@ -125,7 +130,8 @@ class InternalApi:
 
     async def read_catalog(self, request: web.Request) -> web.Response:
         known = parse_parameters(request.query, CatalogQuery)
-        await self._node.coordinator.refresh_catalog()
+        if not known.is_cached:
+            await self._node.coordinator.refresh_catalog()
         return create_json_response(self._node.catalog.create_update((known.epoch, known.revision)))
 
     async def update_catalog(self, request: web.Request) -> web.Response:

@@ -18,10 +18,10 @@ from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
 from refbank.server.cluster.catalog import Catalog
+from refbank.server.cluster.peers import CATALOG_PATH as CATALOG_PATH
 from refbank.server.cluster.peers import Peers
 from refbank.server.concurrency import SingleFlight
 
-CATALOG_PATH = "/internal/catalog"
 REMOVAL_PATH = "/internal/removal"
 MAX_CATALOG_BYTES = 2**26
 ANNOUNCEMENT_INTERVAL_SECONDS = 1.0

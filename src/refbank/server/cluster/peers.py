@@ -3,6 +3,7 @@
 A node exchanges heartbeats with its storage group and with its parents in a tree whose roots are
 the voting nodes. It reports the states of its descendants to each parent, and one parent relays
 those of all nodes to it. Only changes are sent, so traffic per node stays flat in a large cluster.
+Many changes take several heartbeats, and a large catalog update takes a request of its own.
 A node that lacks a parent also contacts the voting nodes, and one that reaches none, its site and
 the other members in turn.
 """
@@ -23,7 +24,7 @@ import msgspec
 from blake3 import blake3
 
 from refbank.cluster_clock import CLUSTER_CLOCK
-from refbank.errors import RefbankError
+from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import NodeUnreachableError, Transport
 from refbank.quorum import is_majority
@@ -37,6 +38,7 @@ from refbank.server.cluster.catalog import (
 from refbank.server.cluster.delays import DelayMonitor, compute_max_delay
 from refbank.server.cluster.heartbeat_tree import (
     INITIAL_CURSOR,
+    MAX_PAGE_BYTES,
     Cursor,
     StateChanges,
     StateReplica,
@@ -52,11 +54,13 @@ from refbank.server.concurrency import Signal, SingleFlight
 T = TypeVar("T")
 
 HEARTBEAT_PATH = "/internal/heartbeats"
+CATALOG_PATH = "/internal/catalog"
 HEARTBEAT_INTERVAL_SECONDS = 0.8
 MIN_HEARTBEAT_INTERVAL_SECONDS = 0.1  # while this node's state keeps changing
 LIVENESS_TIMEOUT_SECONDS = 2.5
 _RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to another parent
 _CALL_GRACE_SECONDS = 2.0
+_CATALOG_TIMEOUT_SECONDS, _CATALOG_IDLE_SECONDS = 600.0, 10.0
 _LINK_SAMPLE_COUNT = 3
 _ISOLATION_SECONDS = 10.0  # without a voter, after which a node accepts that it is cut off
 
@@ -71,6 +75,7 @@ class Heartbeat(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Once every node runs release 0.6.0, `state.loaded` is empty and these carry its changes.
     own_changes: StateChanges | None = None
     peer_cursor: Cursor | None = None  # of the sender's copy of the receiver's state
+    fetches_catalog: bool = False  # if the reply has `has_large_catalog`; not in release 0.6.0
 
 
 class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -78,6 +83,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     reaches_voter: bool
     catalog: CatalogUpdate | None = None
     catalog_age_seconds: float | None = None  # since a quorum confirmed it
+    has_large_catalog: bool = False  # The update exceeds a page, so `catalog` is None.
     descendants_cursor: Cursor | None = None
     relayed: StateChanges | None = None
     own_changes: StateChanges | None = None  # as in Heartbeat
@@ -104,7 +110,8 @@ class Peers:
         self.own_state_changed = Signal()
         self.has_completed_round = False
         self._direct: dict[str, tuple[NodeState, float]] = {}
-        self._exchanges = SingleFlight()
+        self._exchanges, self._catalog_fetches = SingleFlight(), SingleFlight()
+        self._refusing_ids: set[str] = set()  # whose refusal of a heartbeat has been logged
         self._parent_ids: set[str] = set()
         # The parents that reach a voter, each with the cursor of its copy of `_descendants`.
         # The first one has answered for the longest time, and is the relay.
@@ -136,7 +143,10 @@ class Peers:
 
     @property
     def has_current_view(self) -> bool:
-        """False after this node was paused or lost its parents, when all others seem to be down."""
+        """False after this node was paused or lost its parents, when all others seem to be down.
+
+        Also False after its start, until it has all pages of the others' banks.
+        """
         now = time.monotonic()
         if now - self._round_started_at > LIVENESS_TIMEOUT_SECONDS or now < self._outdated_until:
             return False
@@ -219,6 +229,11 @@ class Peers:
         changes = self._own_state.list_changes(cursor, splits_loaded=True)
         return msgspec.structs.replace(state, loaded={}), changes
 
+    def _apply_changes(self, replica: StateReplica, changes: StateChanges) -> None:
+        replica.apply_changes(changes)
+        if replica.is_partial:
+            self._outdated_until = time.monotonic() + LIVENESS_TIMEOUT_SECONDS
+
     def _decode_peer_state(self, message: Heartbeat | HeartbeatReply) -> NodeState | None:
         """Return None if the changes extend a copy that this node lacks, as after its restart."""
         node_id = message.state.node_id
@@ -229,7 +244,7 @@ class Peers:
         if (changes := message.own_changes) is None:
             return message.state
         replica = self._peer_states[node_id]
-        replica.apply_changes(changes)
+        self._apply_changes(replica, changes)
         state = replica.values.get(node_id) if replica.cursor[0] == changes.cursor[0] else None
         return state if state is not None and state.node_id == node_id else None
 
@@ -249,18 +264,24 @@ class Peers:
         if heartbeat.descendants is None:
             self._children.pop(node_id, None)
         else:
-            self._children.setdefault(node_id, StateReplica()).apply_changes(heartbeat.descendants)
+            replica = self._children.setdefault(node_id, StateReplica())
+            self._apply_changes(replica, heartbeat.descendants)
         if (state := self._decode_peer_state(heartbeat)) is not None:
             self._record_sender(heartbeat, state)
         own_state, own_changes = self._encode_own_state(heartbeat.peer_cursor)
         splits_loaded = own_changes is not None
         # After a rollback, the sender's catalog has lost heads, which this node cannot confirm.
         is_sender_ahead = heartbeat.position > self._catalog.position
+        update = self._catalog.create_update(heartbeat.position)
+        is_large = heartbeat.fetches_catalog and len(msgspec.json.encode(update)) > MAX_PAGE_BYTES
         return HeartbeatReply(
             state=own_state,
             reaches_voter=self._reaches_voter,
-            catalog=self._catalog.create_update(heartbeat.position),
-            catalog_age_seconds=None if is_sender_ahead else self._catalog.get_age_seconds(),
+            catalog=None if is_large else update,
+            catalog_age_seconds=None
+            if is_sender_ahead or is_large
+            else self._catalog.get_age_seconds(),
+            has_large_catalog=is_large,
             descendants_cursor=self._children[node_id].cursor if heartbeat.descendants else None,
             relayed=cursor and self._live_states.list_changes(cursor, splits_loaded=splits_loaded),
             own_changes=own_changes,
@@ -296,10 +317,25 @@ class Peers:
     def _is_relay(self, node_id: str) -> bool:
         return next(iter(self._uplinks), node_id) == node_id
 
+    async def _fetch_catalog(self, member: Member) -> None:
+        epoch, revision = self._catalog.get_requested_position()
+        body = await self._transport.request_bytes(
+            member.url,
+            "GET",
+            CATALOG_PATH,
+            query={"epoch": epoch, "revision": revision, "is_cached": "true"},
+            timeout_seconds=_CATALOG_TIMEOUT_SECONDS,
+            idle_timeout_seconds=_CATALOG_IDLE_SECONDS,
+        )
+        self._catalog.apply_peer_update(msgspec.json.decode(body, type=CatalogUpdate | None))
+        self.own_state_changed.notify()  # The next heartbeat confirms it.
+
     async def _exchange_heartbeat(self, member: Member, is_uplink: bool) -> None:
         node_id = member.node_id
         cursor = self._uplinks.get(node_id, INITIAL_CURSOR)
-        own_state, own_changes = self._encode_own_state(self._own_cursors.get(node_id))
+        own_state, own_changes = self._encode_own_state(
+            self._own_cursors.get(node_id, INITIAL_CURSOR)
+        )
         descendants = self._descendants.list_changes(cursor, splits_loaded=own_changes is not None)
         heartbeat = Heartbeat(
             state=own_state,
@@ -307,7 +343,8 @@ class Peers:
             descendants=descendants if is_uplink else None,
             relay_cursor=self._relayed.cursor if is_uplink and self._is_relay(node_id) else None,
             own_changes=own_changes,
-            peer_cursor=self._peer_states[node_id].cursor if self._sends_deltas else None,
+            peer_cursor=self._peer_states[node_id].cursor,
+            fetches_catalog=True,
         )
         sent_at = time.monotonic()
         try:
@@ -347,15 +384,28 @@ class Peers:
         if reply.reaches_voter and reply.descendants_cursor:
             self._uplinks[node_id] = reply.descendants_cursor
             if reply.relayed and self._is_relay(node_id):
-                self._relayed.apply_changes(reply.relayed)
+                self._apply_changes(self._relayed, reply.relayed)
                 self._relayed_at = time.monotonic()
         else:
             self._uplinks.pop(node_id, None)
         if has_changed or (reply.relayed and reply.relayed.values):
             self._update_tables()
         self._record_outcome(member, None)
+        pages = own_changes, heartbeat.descendants, reply.own_changes, reply.relayed
+        if reply.peer_cursor and any(page and page.has_more for page in pages):
+            self.own_state_changed.notify()
+        if reply.has_large_catalog:
+            fetch = functools.partial(self._fetch_catalog, member)
+            task = self._catalog_fetches.start_task("fetching the catalog", fetch)
+            if not self.has_completed_round:  # The node should not start with an old catalog.
+                await asyncio.wait([task], timeout=HEARTBEAT_INTERVAL_SECONDS)
 
     def _record_outcome(self, member: Member, error: RefbankError | None) -> None:
+        if error is None:
+            self._refusing_ids.discard(member.node_id)
+        elif not isinstance(error, UnavailableError) and member.node_id not in self._refusing_ids:
+            self._refusing_ids.add(member.node_id)
+            logger.warning("node %s refuses this node's heartbeats: %s", member.node_id, error)
         if self._removal is not None:
             self._removal.record_heartbeat(member, error, self._reaches_voter)
 

@@ -10,10 +10,12 @@ import pytest
 
 from refbank.banks.store import PartTypeStore
 from refbank.errors import InvalidInputError, UnavailableError
+from refbank.protocol.limits import MAX_JSON_BYTES
 from refbank.protocol.records import (
     MAX_CHANGE_COUNT,
     StoredDefect,
     StoredPart,
+    StoredProtection,
     apply_records,
     create_audit_record,
     create_record,
@@ -56,8 +58,8 @@ async def test_a_record_is_on_a_majority_with_its_patches_and_starts_no_version(
 
 async def test_a_record_without_a_majority_is_not_confirmed(nodes, create_rows):
     nodes[1].is_up = False
-    with pytest.raises(UnavailableError):
-        await store_part(nodes[0], create_rows(5, 1))
+    assert isinstance(await store_part(nodes[0], create_rows(5, 1)), UnavailableError)
+    assert await list_records(nodes[0]) == []
     with pytest.raises(UnavailableError):
         await RecordSet(nodes[0].archive).add_records([create_entry()])
 
@@ -196,3 +198,23 @@ async def test_the_latest_value_does_not_depend_on_the_order_or_the_clock(nodes,
     for order in itertools.permutations(records):
         apply_records(latest := {}, order)
         assert latest == {"part/a": records[-1]}
+
+
+async def test_large_records_take_several_transactions(nodes):
+    value = StoredProtection(fingerprints=("f" * 32,) * 22_000, is_overridden=False)
+    records = [
+        msgspec.structs.replace(create_record("gate"), key=f"protection/{index}", value=value)
+        for index in range(3)
+    ]
+    await RecordSet(nodes[0].archive).add_records(records)
+    assert set(await list_records(nodes[0])) == set(records)
+
+
+async def test_the_blobs_of_all_records_can_be_confirmed_missing(nodes):
+    async def call_peer(member, method, path, message):
+        body = msgspec.json.encode(message)
+        assert len(body) < MAX_JSON_BYTES
+        return body
+
+    nodes[0].call_peer, digests = call_peer, [f"{index:064x}" for index in range(22_000)]
+    assert await nodes[0].archive.confirm_missing_blobs([nodes[1].member], digests) == digests

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from refbank.client.calls.base import BaseCalls, create_message, encode_reason
 from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS as TIMEOUT
 from refbank.protocol.connection import format_path
+from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.orphans import Orphan, OrphanRequest
 from refbank.protocol.part_type_ids import get_part_type_name
 
@@ -47,14 +48,18 @@ class OrphanCalls(BaseCalls):
         name = get_part_type_name(part_type)
         path = format_path(name, "orphans", action)
         part_type_id = None if part_type == name else part_type
-        message = create_message(
-            OrphanRequest, contribution_ids=contribution_ids, part_type_id=part_type_id
-        )
-        return await self._request(
-            "POST",
-            path,
-            list[Orphan],
-            timeout_seconds,
-            message=message,
-            query=encode_reason(reason),
-        )
+        orphans: list[Orphan] = []
+        for start in range(0, len(contribution_ids) or 1, PAGE_SIZE):
+            page = contribution_ids[start : start + PAGE_SIZE]
+            message = create_message(
+                OrphanRequest, contribution_ids=page, part_type_id=part_type_id
+            )
+            orphans += await self._request(
+                "POST",
+                path,
+                list[Orphan],
+                timeout_seconds,
+                message=message,
+                query=encode_reason(reason),
+            )
+        return orphans

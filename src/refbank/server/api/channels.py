@@ -30,6 +30,8 @@ from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.ingest.gate_revisions import SAVED_CATALOG_PATH
 from refbank.server.node import Node
 
+_MAX_PROMOTION_BYTES = 2**23  # An override can name all 22,000 defects of a part type.
+
 
 class PreviewQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     to_version: Version
@@ -57,7 +59,14 @@ class ChannelApi:
                 "group",
             ),
             Endpoint("GET", PART_TYPE + "/gate", self.check_gate, READERS, "group"),
-            Endpoint("POST", PART_TYPE + "/promotions", self.promote_version, REVIEWERS, "group"),
+            Endpoint(
+                "POST",
+                PART_TYPE + "/promotions",
+                self.promote_version,
+                REVIEWERS,
+                "group",
+                _MAX_PROMOTION_BYTES,
+            ),
             Endpoint("GET", PART_TYPE + "/revert-preview", self.preview_revert, READERS, "group"),
             Endpoint("POST", PART_TYPE + "/reverts", self.revert_part_type, REVIEWERS, "group"),
             Endpoint("POST", SAVED_CATALOG_PATH, self.save_catalog, NODES),
@@ -105,7 +114,7 @@ class ChannelApi:
         return create_json_response(result)
 
     async def promote_version(self, request: web.Request) -> web.Response:
-        message = await read_message(request, PromotionRequest)
+        message = await read_message(request, PromotionRequest, _MAX_PROMOTION_BYTES)
         archive = await self._open_archive(request, "promote a version")
         stable = (await read_snapshot(archive.coordinator, archive.name)).stable
         if stable.version > message.version:

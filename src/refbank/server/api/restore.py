@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import asyncio
 import itertools
 import time
 from typing import Annotated
@@ -169,8 +168,8 @@ class RestoreApi:
     async def store_blob(self, request: web.Request) -> web.Response:
         archive = await self._open_empty_archive(request)
         body = await read_body(request, UPLOAD_PAGE_BYTES)
-        digest = await asyncio.to_thread(archive.store.blobs.write, [body])
-        await archive.replicate_blobs([digest], 0, wait_for_all=False)
+        digest, content = await archive.write_new_blob([body])
+        await archive.replicate_new_blob(digest, 0, content)
         return create_json_response(digest)
 
     async def join_blobs(self, request: web.Request) -> web.Response:
@@ -178,10 +177,12 @@ class RestoreApi:
         archive, pages = await self._open_empty_archive(request), await _read_digests(request)
         blobs = archive.store.blobs
         await archive.fetcher.fetch_blobs(pages)
-        digest = await archive.fetcher.read_locally(
-            lambda: blobs.write(itertools.chain.from_iterable(map(blobs.read_chunks, pages)))
-        )
-        await archive.replicate_blobs([digest], 0, wait_for_all=False)
+        byte_count = await archive.fetcher.read_locally(lambda: sum(map(blobs.measure_blob, pages)))
+        with archive.space.claim_space(archive.part_type, byte_count):
+            digest = await archive.fetcher.read_locally(
+                lambda: blobs.write(itertools.chain.from_iterable(map(blobs.read_chunks, pages)))
+            )
+        await archive.replicate_new_blob(digest, 0)
         return create_json_response(digest)
 
     async def restore_pack(self, request: web.Request) -> web.Response:

@@ -17,6 +17,7 @@ from refbank.banks.store import PartTypeStore, list_recent_deltas
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.ledger import Contribution
+from refbank.protocol.limits import PAGE_SIZE
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, PartType
 from refbank.protocol.records import LedgerRecord, list_live_blobs
@@ -613,11 +614,15 @@ class Archive:
         path = MISSING_BLOBS_PATH.format(part_type=self.name)
         path += f"?include_unreadable={int(include_unreadable)}"
         for member in members:
-            try:
-                body = await self._peers.call_peer(member, "POST", path, message=digests)
-            except RefbankError:
-                return []
-            digests = msgspec.json.decode(body, type=list[str])
+            missing: list[str] = []
+            for start in range(0, len(digests), PAGE_SIZE):
+                page = digests[start : start + PAGE_SIZE]
+                try:
+                    body = await self._peers.call_peer(member, "POST", path, message=page)
+                except RefbankError:
+                    return []
+                missing += msgspec.json.decode(body, type=list[str])
+            digests = missing
         return digests
 
     async def _republish_lost_bank(self, head: Head) -> None:

@@ -31,6 +31,7 @@ from refbank.protocol.records import (
     list_live_blobs,
     unite_records,
 )
+from refbank.protocol.removals import split_removals
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
@@ -43,7 +44,7 @@ from refbank.server.ledger.snapshot import LedgerSnapshot
 from refbank.server.ledger.tail import MAX_IDLE_TAIL_BYTES
 from refbank.vectors import Vectors, compute_vectors_digest
 
-_TRANSACTION_RECORD_COUNT = 100  # The metadata store limits a transaction's operations.
+_TRANSACTION_RECORD_COUNT, _TRANSACTION_BYTES = 100, 1_000_000  # The metadata store limits both.
 _PAGE_VERSION_COUNT = 32  # Each costs the read of a ledger chunk.
 _LATEST_READS = WeakKeyDictionary[Archive, SharedCall[dict[str, LedgerRecord]]]()
 
@@ -294,8 +295,8 @@ class RecordSet(Ledger):
     async def add_records(self, records: Sequence[LedgerRecord]) -> None:
         """Unite the set with `records`, and return once that is durable. A known ID stands."""
         records = unite_records(records)
-        for start in range(0, len(records), _TRANSACTION_RECORD_COUNT):
-            await self._add_batch(records[start : start + _TRANSACTION_RECORD_COUNT])
+        for batch in split_removals(records, _TRANSACTION_RECORD_COUNT, _TRANSACTION_BYTES):
+            await self._add_batch(batch)
 
     # Queries
 

@@ -142,12 +142,9 @@ def test_a_young_bank_without_a_gap_is_refused(line, profile, patch_count, part_
     check_refusal(line, Mixture(profile, 0, 71), patch_count, 1_000_000, part_count)
 
 
-NARROW_GAP = pytest.mark.xfail(strict=True, reason="a coarse bank leaves too narrow a gap")
-
-
-@pytest.mark.parametrize("seed", [1, pytest.param(71, marks=NARROW_GAP)])
-def test_a_young_bank_that_a_small_capacity_has_filled_is_refused(line, seed):
-    check_refusal(line, Mixture("clustered", 0, seed), 48_000, 2000, 99)
+@pytest.mark.parametrize(("seed", "part_count"), [(1, 99), (71, 99), (71, 19), (71, 9)])
+def test_a_young_bank_that_a_small_capacity_has_filled_is_refused(line, seed, part_count):
+    check_refusal(line, Mixture("clustered", 0, seed), 48_000, 2000, part_count)
 
 
 @pytest.mark.xfail(strict=True, reason="so few parts cover each other little better than the bank")

@@ -23,6 +23,7 @@ from refbank.station.calibration.part_model import (
 )
 from refbank.station.calibration.parts_file import PartsFile, PartsReader
 from refbank.station.calibration.repeated_images import has_too_few_images
+from refbank.station.calibration.sensitivity import create_novel_patches, is_threshold_insensitive
 from refbank.station.calibration.sparse_bank import (
     is_bank_sparse,
     is_uncovered_blank,
@@ -253,6 +254,13 @@ class HeldOutParts:
         self.are_copies = has_too_few_images(included_parts, self._bounds, read_rows)
         if self.are_copies or self._has_blank_threshold_part():
             return True
+        if self._exclude_outliers:  # Otherwise the caller has accepted the highest scores.
+            row_indices = np.concatenate(included_parts)
+            novel = bank.score_background_patches(
+                create_novel_patches(row_indices, read_rows), version
+            )
+            if is_threshold_insensitive(threshold, self._bounds[row_indices], novel.distances):
+                return True
         is_full = functools.cache(lambda: _is_full(bank, version))
         parts = self._select_distinct_parts(np.flatnonzero(~self._find_unlike_parts()))
         indices, other_indices = select_farthest_patches(parts, self._bounds)

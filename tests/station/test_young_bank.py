@@ -161,6 +161,26 @@ def check_refusal(line, mixture, patch_count, capacity, part_count):
     line.client.delete_part_type(line.part_type)
 
 
+def sample_features(extractor_seed, part_count, gain=1.0):
+    """Like real features, they vary in a few directions, and each extractor has its own."""
+    directions = np.random.default_rng(extractor_seed).normal(size=(9, 64))
+    values = np.random.default_rng(part_count).normal(size=(part_count, 100, 8))
+    return gain * (values @ directions[1:] + 1.5 * directions[0])
+
+
+NEAR_EXTRACTOR = pytest.mark.xfail(strict=True, reason="the bank covers these features too")
+
+
+@pytest.mark.parametrize(("seed", "gain"), [(1, 1.0), pytest.param(0, 0.8, marks=NEAR_EXTRACTOR)])
+def test_a_bank_of_another_extractor_is_refused(line, seed, gain):
+    line.client.create_part_type(line.part_type, dimension=64, capacity=1000)
+    line.publish_vectors(np.concatenate(sample_features(0, 20)))
+    with line.open_station() as station:
+        station.calibrate_threshold(sample_features(0, 19), 0.05)
+        with pytest.raises(errors.InvalidInputError, match="this extractor's features"):
+            station.calibrate_threshold(sample_features(seed, 19, gain), 0.05)
+
+
 @pytest.mark.parametrize("covered_count", [0, 30])
 def test_a_bank_that_lacks_most_patches_of_every_part_is_refused(line, covered_count):
     product = Product(line, 30)

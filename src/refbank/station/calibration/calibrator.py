@@ -55,7 +55,8 @@ _OLD_VERSION_TIMEOUT_FACTOR = 10  # A node first rebuilds that version's index.
 _YOUNG_BANK_MESSAGE = (
     "the bank is too young: on version %d, many calibration parts have a kind of patch of which it "
     "holds too few rows, so defects pass or normal parts fail too often. Approve more parts (and "
-    "raise the capacity of a full bank), check that no calibration image is blank"
+    "raise the capacity of a full bank), check that no calibration image is blank and that the "
+    "bank has this extractor's features"
 )
 _COPIES_MESSAGE = (
     "normal_parts are copies of one or two images, apart from noise and outliers, so their "

@@ -37,6 +37,9 @@ _MAX_OVERLAPPING_NEIGHBOR_RATIO = 1.125
 # In any dimension, most patches are uncovered if their median distance is far above a low quantile,
 # or far above the spread.
 _COVERED_QUANTILE, _MIN_UNCOVERED_RATIO = 0.1, 8
+# The bank has another extractor's features if a typical patch is this far from it, in spreads and
+# in distances to the other parts. See journal/bugs/foreign-extractor-calibrates.md.
+_MIN_FOREIGN_DISTANCE, _MIN_FOREIGN_RATIO = 1.15, 2.5
 _MAX_BACKGROUND_DISTANCE = 0.1  # in median scores; nearer patches do not set the neighbor ratio
 _MIN_UNIFORM_PATCH_COUNT = 16  # Fewer patches can be close together by chance.
 
@@ -118,6 +121,10 @@ def is_bank_sparse(probes: Probes, is_bank_full: Callable[[], bool]) -> bool:
         return False
     # In few dimensions, more rows shorten all distances although no kind of patch is missing.
     neighbor_ratio = np.median(third[:, 1][is_random] / first[:, 1][is_random])
+    peer_distance = float(np.median(first[:, 1][is_random]))
+    foreign_limit = max(_MIN_FOREIGN_DISTANCE * probes.spread, _MIN_FOREIGN_RATIO * peer_distance)
+    if neighbor_ratio < _MAX_NEIGHBOR_RATIO and np.median(current[:, 1]) > foreign_limit:
+        return True
     part_count = max(probes.part_count, _MIN_SCALED_PART_COUNT)
     min_excess = _MIN_EXCESS_PER_LOG * math.log(part_count) * probes.spread
     if score > max(_MIN_SCORE_RATIO * grown_score, grown_score + min_excess):

@@ -85,6 +85,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [One kind of confirmed record](confirmed-records.md)
 - [The removal guard](removal-guard.md)
 - [Images at the station](images.md)
+- [Images and models come from an allow list](image-allow-list.md)
+- [A calibration stores measures of its images](image-limits.md)
 - [A removal whose list of rows does not arrive](missing-lists-in-outages.md)
 - [The guard follows positions and digests](removal-positions.md)
 - [One grow-only set of removals](removal-set.md)
@@ -119,6 +121,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Known defects](station-known-defects.md)
 - [What a restarted station may judge](station-opening.md)
 - [Outlying calibration parts](station-outliers.md)
+- [Other rules for the threshold did not help](threshold-rules.md)
+- [A calibration measures its sensitivity](calibration-sensitivity.md)
 - [Scoring on a replica at the station](station-replicas.md)
 - [Reports from stations, and shared IDs](station-reports.md)
 - [The fleet's verdicts](fleet-verdicts.md)

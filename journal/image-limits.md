@@ -36,7 +36,7 @@ The tiles have six exposures, from 50 to 220 gray levels, which is why a third o
 **Failed attempts.**
 
 - Sharpness as the ratio of fine and coarse detail needs no brightness, but refused 5% of good parts in one
-  direction, and under half of the frames with a blur of 4, where rounding noise is all that remains.
+  direction, and only about half of the frames with a blur of 4, where rounding noise is all that remains.
 - The ratio of the two directions refused 53% of rotated frames, and 4% of good ones.
 - A thumbnail of 8 x 8 blocks refused half-covered frames, which the features already show, and under 2% of rotated
   ones.
@@ -44,6 +44,12 @@ The tiles have six exposures, from 50 to 220 gray levels, which is why a third o
 **Before and after,** through `Station` with `resnet50` and the original files: 40 approved and 99 calibration
 images, a capacity of 10,000, and three splits. Parts that pass:
 
-E2E
+| | Good | Defective | Defective, half of the rows | Blur of 1 pixel | Overexposed | Rotated |
+| --- | --- | --- | --- | --- | --- | --- |
+| Of | 521 | 294 | 99 | 80 | 80 | 80 |
+| 0.6.0 | 516 | 216 | 79 | 75 | 13 | 7 |
+| Now | 516 | 216 | 3 | 12 | 13 | 5 |
+
+The thresholds were equal, and no approval was held.
 
 **Cost.** 0.15 ms a part at 224 x 224, and 0.43 ms at 392 x 392.

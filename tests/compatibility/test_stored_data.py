@@ -166,7 +166,8 @@ def test_node_and_station_continue(stored_cluster, directory, expected):
 
         client = stored_cluster.create_client()
         rows = client.export_vectors("panel")
-        assert station.inspect_part(rows[:3], timeout_seconds=60).outcome == "pass"
+        passed = station.inspect_part(rows[:3], timeout_seconds=60)
+        assert passed.outcome == "pass", passed.reason
         assert "incomplete" in station.inspect_part(rows[:2], timeout_seconds=60).reason
         assert client.wait_until_published(station.sync_contributions()[0]) == verdict.version + 1
         assert client.score_patches("panel", expected["unsent_patches"]).distances.tolist() == [0]
@@ -188,7 +189,8 @@ def test_withdrawal_known_defect_and_audit_trail_are_kept(stored_cluster, direct
         Station(stored_cluster.create_client(), "door", station_id="s2", **options) as station,
     ):
         check_door(stored_cluster.create_client(), door)
-        assert msgspec.to_builtins(station.list_verdicts()) == door["verdicts"]
+        expected_verdicts = [item | {"covering_vector_ids": ()} for item in door["verdicts"]]
+        assert msgspec.to_builtins(station.list_verdicts()) == expected_verdicts
         state = station.get_state()
         assert state.withdrawn_batch_ids == [door["withdrawn_batch_id"]]
         assert [(d.defect_id, d.is_corrupt) for d in state.known_defects] == [("scratch", False)]

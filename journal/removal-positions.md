@@ -70,3 +70,37 @@ So the list is first overwritten in a preallocated file of at least 128 KiB, and
 before. The name remains for a copy-on-write file system, a list that has outgrown its space, and corruption. It
 is renamed last, because a kill between it and the list would stop the line. A disk that hangs or is read-only
 takes no record at all; that remains, for a station with `trust_stored_version`.
+
+## Costs
+
+One node and two stations shared 4 cores of a loaded machine. The bank had 40,000 rows of 128, and a part 784
+patches. Each figure is the median of 300 to 400 `inspect_part` calls, in ms, for three alternating runs. The
+second column also has the other fixes of 0.7.0.
+
+| Part type | Path and mode | 0.6.0 | Now |
+| --- | --- | --- | --- |
+| No removal | Replica, exact | 3.0, 3.1, 5.0 | 3.3, 4.2, 3.2 |
+| | Replica, above the threshold only | 2.3, 2.3, 2.2 | 2.3, 2.7, 2.5 |
+| | Cluster, exact | 6.6, 7.3, 6.3 | 5.8, 7.4, 5.7 |
+| | Cluster, above the threshold only | 3.6, 4.4, 3.8 | 3.2, 4.2, 4.0 |
+| A merged removal | Replica, exact | 3.5, 3.4, 3.4 | 3.6, 3.7, 3.5 |
+| | Replica, above the threshold only | 2.1, 1.7, 2.2 | 2.2, 2.0, 1.9 |
+| | Cluster, exact | 6.9, 7.5, 6.9 | 7.5, 7.2, 7.2 |
+| | Cluster, above the threshold only | 3.7, 4.0, 3.7 | 4.2, 3.9, 3.6 |
+| `stable` holds removed rows | Replica, exact | 3.8, 3.9, 3.7 | 3.6, 3.9, 3.9 |
+| | Replica, above the threshold only | 4.9, 4.5, 4.7 | 4.8, 4.6, 4.7 |
+| | Cluster, exact | 7.3, 6.3, 5.7 | 7.4, 6.3, 7.9 |
+| | Cluster, above the threshold only | 7.7, 7.3, 6.3 | 7.3, 6.7, 7.5 |
+| The slowest part within 1.5 s of a retraction (median of 6) | Replica | 8.5, 8.6, 10.0 | 11.5, 13.0, 13.0 |
+| | Cluster | 11.0, 13.1, 14.1 | 14.3, 16.0, 22.9 |
+| A retraction's acknowledgement (median of 12) | | 35, 35, 36 | 45, 45, 57 |
+
+The steady differences are within the runs' spread, except perhaps 0.1 to 0.3 ms on a replica once a part type has
+a removal. The last three rows are real costs; the acknowledgement's was not broken down. A bank of 2M rows and a
+fleet were not timed. There, a replica of a part type with removals also scans each new version's IDs once, before
+it switches.
+
+A wrong guess: in the first runs, "above the threshold only" took twice as long after a merged removal (4.0, 4.5,
+3.5 against 2.5, 2.8, 2.3). That looked like a failure of the ancestry check. But the test's small uploads were near
+each other, so the guard had [their listed copies](earlier-copies.md), and with distant uploads the difference
+vanished. While a version holds a listed copy, that mode and `top_count` take a second search.

@@ -16,6 +16,7 @@ from refbank import Client, errors
 from refbank.cli import contribute, score
 from refbank.client.heat_maps import ABOVE_THRESHOLD_COLOR
 from refbank.protocol.withdrawals import RowSelection
+from refbank.testing.waiting import wait_until
 
 
 def test_part_type_commands(admin_cli, published_bank):
@@ -206,7 +207,8 @@ def test_find_trace_and_retract_a_mistake(admin_cli, empty_part_type, create_row
     record = admin_cli.read_json("contributions", "show", name, contribution_id)
     assert (record["retraction"]["reason"], record["retracted_version"]) == (reason, 3)
     assert admin_cli.read_json("score", name, "s2.npy")["parts"][0]["score"] > 50
-    assert admin_cli.read_json("score", name, "s2.npy", "--version", 2)["parts"] == [part]
+    arguments, expected = ("score", name, "s2.npy", "--version", 2), [part | {"removed_count": 3}]
+    wait_until(lambda: admin_cli.read_json(*arguments)["parts"] == expected)
     assert re.search(
         f"{contribution_id}.*100.0% +yes", admin_cli.read_text("contributions", "list", name)
     )

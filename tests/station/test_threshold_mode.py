@@ -133,8 +133,14 @@ def assert_bounds_the_rest(station, part, share):
     assert (verdict.distances >= full.distances).all() and verdict.distances.max() == full.score
     assert (verdict.distances[~is_exact] <= share * full.threshold).all()
     record, full_record = station.list_verdicts(limit=2)
-    assert replace(record, part_id="", inspected_at=0, seconds_since_confirmation=0) == replace(
-        full_record, part_id="", inspected_at=0, seconds_since_confirmation=0
+    assert replace(
+        record, part_id="", inspected_at=0, covering_vector_ids=(), seconds_since_confirmation=0
+    ) == replace(
+        full_record,
+        part_id="",
+        inspected_at=0,
+        covering_vector_ids=(),
+        seconds_since_confirmation=0,
     )
     return full.score > share * full.threshold
 

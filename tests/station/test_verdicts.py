@@ -98,7 +98,7 @@ def test_bad_input_or_a_missing_calibration_never_passes(line):
 
 
 def test_a_truncated_part_can_fail_but_never_passes(line, station):
-    station.calibrate_threshold([*line.sample_parts(98), line.sample_patches(18)])
+    station.calibrate_threshold([*line.sample_parts(97), *map(line.sample_patches, (18, 18))])
     part = line.export_bank()[:18]
     assert station.inspect_part(part).outcome == "pass"
     assert station.inspect_part(line.sample_patches(1, offset=2)).outcome == "fail"

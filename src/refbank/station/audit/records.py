@@ -60,6 +60,8 @@ def _select_covering_rows(verdict: Verdict, part: NDArray[Any] | None) -> tuple[
     rows = np.asarray(part, np.float32).reshape(len(distances), -1)
     # The squared distances from the mean, less a constant. One large BLAS call would use threads.
     deviations = np.vecdot(rows, rows) - np.vecdot(rows, np.einsum("ij->j", rows) * (2 / len(rows)))
+    if verdict.is_upper_bound is not None:
+        distances = np.where(verdict.is_upper_bound, 0, distances)
     orders = [np.argsort(-key[known])[:_UNUSUAL_PATCH_COUNT] for key in (deviations, distances)]
     return tuple(dict.fromkeys(vector_ids[known[np.concatenate(orders)]].tolist()))
 

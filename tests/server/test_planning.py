@@ -213,3 +213,10 @@ def test_the_copies_of_wide_rows_do_not_count_if_the_rows_stay_on_the_disk(dimen
     demands = [create_wide_demand(str(index), dimension) for index in range(7)]
     plan = plan_placement(create_hosts(2, 2.01 * 5 * dimension * 2_000_000), demands)
     assert [count_replicas(assignment) for assignment in plan.values()] == [2] * 7
+
+
+@pytest.mark.parametrize("bank_count", [1, 3])
+def test_growing_banks_are_loaded_if_their_codes_fit(bank_count):
+    demands = [replace(create_demand(str(i)), row_count=134_000) for i in range(bank_count)]
+    hosts = create_hosts(1, memory_bytes=int(1.1 * 375 * 134_000 * bank_count))
+    assert all(count_replicas(item) == 1 for item in plan_placement(hosts, demands).values())

@@ -70,7 +70,10 @@ def _list_replica_problems(status: ClusterStatus) -> Iterator[Problem]:
         if item.version > 0 and item.live_replica_count < 2 and not item.part_type.is_retired:
             count = item.live_replica_count
             kind = "shard_without_redundancy" if count else "shard_without_replica"
-            message = f"a shard is loaded on {count} live nodes; start or add scoring nodes"
+            message = (
+                f"a shard is loaded on {count} live nodes; start or add scoring nodes, or raise "
+                "their shard_memory_bytes"
+            )
             yield Problem(kind, item.part_type.name, message)
 
 

@@ -73,6 +73,7 @@ class Demand:
     core_count: float  # in use for scoring
     parts_per_second: float = 0.0
     bank_count: int = 1  # 2 while `stable` may have other bases than the head
+    is_tight: bool = False  # It gets no room to grow, since another bank would have no replica.
 
     def compute_utilization(self, host: Host) -> float:
         """Return how busy `host` would be as the only replica."""
@@ -90,9 +91,17 @@ class Demand:
         return estimate_row_bytes("rows", dimension) / (BYTES_PER_VALUE["rows"] * dimension)
 
     @cached_property
+    def tight_row_count(self) -> int:
+        """Return the rows, rounded up by at most a sixteenth, or to a multiple of 1,024."""
+        step = max(1 << max(self.row_count.bit_length() - 5, 0), 1024)
+        return -(-self.row_count // step) * step
+
+    @cached_property
     def shard_bytes(self) -> int:
         # Rounded up to a power of two, so that a growing bank seldom moves.
         row_count = min(self.part_type.capacity, 1 << max(self.row_count - 1, 0).bit_length())
+        if self.is_tight:
+            row_count = min(row_count, self.tight_row_count)
         row_count *= self.bank_count
         total_bytes = row_count * self.part_type.dimension * _RESIDENT_BYTES_PER_VALUE
         return round(total_bytes * self.copy_factor) // self.part_type.shard_count + 1
@@ -292,6 +301,12 @@ class _Planner:
             if not self._place_replica(demand, members, limit) and index == 0:
                 self._place_replica(demand, members, _MAX_OVERCOMMIT * limit)
 
+    def count_unplaced_banks(self) -> int:
+        return sum(not assignment for assignment in self.plan.values())
+
+    def get_used_bytes(self) -> Counter[Member]:
+        return +self._used_bytes
+
     def _count_pending_loads(self) -> int:
         return sum(
             name in host.loading_names or name not in host.loaded_counts
@@ -413,16 +428,39 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
     The shards of one replica share a node if they fit, because a query then crosses the network
     once. Load only adds replicas: moving a bank costs gigabytes, just when the nodes are busiest.
     """
+    return plan_with_sizes(hosts, demands)[0]
+
+
+def plan_with_sizes(
+    hosts: Sequence[Host], demands: Sequence[Demand]
+) -> tuple[Mapping[str, Assignment], Counter[Member]]:
+    """Like `plan_placement`, and also return the bytes that the plan assigns to each node."""
     if not hosts:
-        return {demand.name: {} for demand in demands}
-    planner = _Planner(hosts, size_demands(hosts, demands), {})
-    planner.place_configured_replicas()
+        return {demand.name: {} for demand in demands}, Counter()
+    planner = _place_banks(hosts, _size_demands(hosts, demands), demands, {})
     planner.add_replicas_for_load()
     planner.balance_memory()
-    return planner.plan
+    return planner.plan, planner.get_used_bytes()
 
 
-def size_demands(hosts: Sequence[Host], demands: Sequence[Demand]) -> Sequence[Demand]:
+def _place_banks(
+    hosts: Sequence[Host],
+    sized_demands: Sequence[Demand],
+    demands: Sequence[Demand],
+    used_bytes: Mapping[Member, int],
+) -> _Planner:
+    """Use the true sizes of `demands` if those leave fewer banks without a replica."""
+    planner = _Planner(hosts, sized_demands, used_bytes)
+    planner.place_configured_replicas()
+    if planner.count_unplaced_banks():
+        tight = _Planner(hosts, [replace(d, is_tight=True) for d in demands], used_bytes)
+        tight.place_configured_replicas()
+        if tight.count_unplaced_banks() < planner.count_unplaced_banks():
+            return tight
+    return planner
+
+
+def _size_demands(hosts: Sequence[Host], demands: Sequence[Demand]) -> Sequence[Demand]:
     """If the full banks fit, they get their room from the start, and never move as they grow."""
     full_demands = [demand.at_capacity for demand in demands]
     full_bytes = [demand.bank_bytes for demand in full_demands]
@@ -437,6 +475,4 @@ def place_bank(
     """Place one bank's configured replicas beside other banks, which take `used_bytes`."""
     if not hosts:
         return {}
-    planner = _Planner(hosts, [demand], used_bytes)
-    planner.place_configured_replicas()
-    return planner.plan[demand.name]
+    return _place_banks(hosts, [demand], [demand], used_bytes).plan[demand.name]

@@ -22,8 +22,7 @@ from refbank.server.scoring.planning import (
     Demand,
     Host,
     place_bank,
-    plan_placement,
-    size_demands,
+    plan_with_sizes,
 )
 
 CENTRAL_POOL = ""  # the sites that have storage nodes; each other site is a pool of its own
@@ -36,7 +35,8 @@ _NEGLIGIBLE_MEMORY_SHARE = 0.01  # of a host; a bank below it stays in place whe
 def _needs_other_plan(old: Demand | None, new: Demand | None) -> bool:
     if old is None or new is None:
         return old is not new
-    return old.shard_bytes != new.shard_bytes or old != replace(new, row_count=old.row_count)
+    has_grown = (old.shard_bytes, old.tight_row_count) != (new.shard_bytes, new.tight_row_count)
+    return has_grown or old != replace(new, row_count=old.row_count)
 
 
 def _count_bytes(demand: Demand, assignment: Assignment) -> Counter[Member]:
@@ -47,12 +47,8 @@ def _compute_plan(
     hosts: Sequence[Host], demands: Mapping[str, Demand]
 ) -> tuple[dict[str, Assignment], Counter[Member]]:
     """Also return the bytes that it assigns to each node."""
-    ordered, used_bytes = [demands[name] for name in sorted(demands)], Counter[Member]()
-    plan = dict(plan_placement(hosts, ordered))
-    for demand in size_demands(hosts, ordered):
-        for member, shards in plan[demand.name].items():
-            used_bytes[member] += len(shards) * demand.shard_bytes
-    return plan, used_bytes
+    plan, used_bytes = plan_with_sizes(hosts, [demands[name] for name in sorted(demands)])
+    return dict(plan), used_bytes
 
 
 class PoolPlan:

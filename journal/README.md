@@ -65,6 +65,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [How rows are divided into shards](banks-router.md)
 - [Acknowledging and committing](commit-protocol.md)
 - [Disk space for compaction, and cgroup limits](compaction-space.md)
+- [One account of a node's disk](disk-account.md)
+- [Every read with a limit, and every message that grows](growing-messages.md)
 - [Exact farthest-first selection through the search index](coreset-greedy.md)
 - [One merge on many cores and nodes](divided-merges.md)
 - [Where the time goes from an upload to a version](time-in-a-merge.md)

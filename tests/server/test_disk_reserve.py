@@ -77,3 +77,12 @@ def test_the_ballast_is_freed_on_a_full_disk_and_returns_only_with_room(tmp_path
         update_ballast(tmp_path)
         allocated_bytes = sum(512 * path.stat().st_blocks for path in tmp_path.iterdir())
         assert (allocated_bytes >= 2**24) == expects_ballast
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a version's space is not preallocated")
+def test_a_delta_is_written_after_another_program_has_filled_the_disk(tmp_path, usage):
+    update_ballast(tmp_path)
+    usage.free = 0
+    update_ballast(tmp_path)
+    usage.free = 2**24  # the ballast
+    assert BlobStore(tmp_path).write([bytes(2**20)])

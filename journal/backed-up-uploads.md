@@ -31,6 +31,8 @@ the vectors, and end with the station's resend.
 
 ## Wrong guesses
 
+- I took `awaits_first_version` to cover a part type whose versions are all lost. It needs a station's claim, so my
+  test found an upload from under `manual` in the first `stable`. Such a restore now publishes an empty version first.
 - I first meant to refuse a cluster that lacks one of the backup's uploads, as for a decision. After `orphans discard`,
   that backup would have been refused for good. A pass now hands such an upload over as an orphan, and drops it.
 - `incomplete_batch_ids` looked like the field to report. It also lists quarantined copies, which no disaster has lost,

@@ -281,6 +281,8 @@ class RestoreApi:
             entry = msgspec.json.decode(body[: query.entry_bytes], type=Contribution)
         except msgspec.DecodeError as error:
             raise InvalidInputError(f"the body starts with no contribution: {error}") from None
+        if not query.as_orphan:
+            await restored_channels.require_empty_version(archive)
         state = await node.orphans.adopt_upload(
             archive, node.create_ingest(archive), entry, body[query.entry_bytes :], query.as_orphan
         )

@@ -52,3 +52,15 @@ async def unite_channel(archive: Archive, restored: ChannelState) -> ChannelSnap
             await confirm_state(archive)
             return snapshot
         await write_state(archive, snapshot, state)
+
+
+async def require_empty_version(archive: Archive) -> None:
+    """Keep a backup's uploads out of the unchecked first `stable` of a protected part type."""
+    while True:
+        snapshot = await read_snapshot(archive.coordinator, archive.name)
+        if snapshot.head != NO_VERSION or snapshot.state.needs_empty_version:
+            break
+        state = replace(snapshot.state, presented_version=1)
+        if not state.needs_empty_version or await write_state(archive, snapshot, state):
+            break
+    await archive.coordinator.refresh_catalog()

@@ -29,7 +29,8 @@ from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
 from refbank.server.archive.store_requests import MAX_SMALL_UPLOAD_BYTES
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import decode_head, decode_part_type
+from refbank.server.cluster.backups import encode_pending_upload
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7, decode_head, decode_part_type
 from refbank.server.ingest.ledger import Ledger
 from refbank.server.ingest.retracted_selections import retract_if_selected
 from refbank.server.ingest.rollbacks import refuse_after_rollback
@@ -90,6 +91,7 @@ def list_upload_keys(upload: Upload) -> list[str]:
     return [
         keys.PART_TYPES + name,
         keys.FIRST_VERSION,
+        keys.BACKUP_STATE,
         keys.format_radius_key(name, upload.contribution_id),
         keys.format_screening_key(name, upload.station_id),
         *_list_tail_keys(upload),
@@ -204,6 +206,8 @@ class Ingest(Ledger):
         }
         held = held_uploads.find_review_entry(snapshot.records, name, upload.contribution_id)
         overwrites = encode_approval(upload) if upload.is_approved else {}
+        if self._coordinator.catalog.feature_level >= FEATURE_LEVEL_0_7:
+            overwrites |= encode_pending_upload(snapshot.records, name)
         if upload.audit_record and held:  # A backup must have the reviewer's decision.
             overwrites |= encode_record_puts(name, upload.audit_record)
         if not await self.append_to_tail(

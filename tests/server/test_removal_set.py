@@ -217,7 +217,8 @@ async def test_a_held_resend_of_a_rejected_original_is_approved_as_retracted(nod
 
 
 async def test_a_bulk_retraction_waits_for_a_version_but_a_single_one_does_not(nodes, monkeypatch):
-    monkeypatch.setattr(retractions, "MAX_BULK_RETRACTION_BYTES", 100)
+    monkeypatch.setattr(retractions, "MAX_BULK_RETRACTION_BYTES", 250)
+    monkeypatch.setattr(retractions, "_MAX_SMALL_REQUEST_COUNT", 2)
     monkeypatch.setattr(removal_set, "_TRANSACTION_REMOVAL_COUNT", 2)
     monkeypatch.setattr(removal_set, "_VERSION_WAIT_SECONDS", 0.0)
     node = nodes[0]
@@ -235,8 +236,9 @@ async def test_a_bulk_retraction_waits_for_a_version_but_a_single_one_does_not(n
     with pytest.raises(OverloadedError, match="at least 3 further retractions"):
         await retractions.Retractions(node.archive).retract_contributions(bulk)
     assert await read_retracted_ids() == {unpublished.contribution_id, bulk[0].contribution_id}
+    await retractions.Retractions(node.archive).retract_contributions(bulk[1:3])  # a small one
     await node.retract_contribution(receipts[0])
-    assert len(await read_retracted_ids()) == 3
+    assert len(await read_retracted_ids()) == 5
 
     async def publish_version(*_):
         await node.publish_version()

@@ -15,6 +15,7 @@ from refbank.banks.costs import (
     estimate_version_seconds,
 )
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
+from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import PartType
 from refbank.quorum import compute_majority
 from refbank.server.admission.backlog_limits import (
@@ -278,6 +279,8 @@ class Backlog:
 
 def _check_space(archive: Archive, row_count: int) -> None:
     part_type = archive.part_type
+    # A query for an impossible upload must not make the node report a full disk.
+    row_count = min(row_count, MAX_CONTRIBUTION_BYTES // (4 * part_type.dimension))
     archive.space.check_space(part_type, 4 * part_type.dimension * row_count, row_count)
 
 

@@ -20,6 +20,7 @@ from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 # Of the tail's retractions, above which a bulk request waits for a version. Every upload and every
 # merge reads them all. One request of 10,000 with a reason of 250 bytes fits.
 MAX_BULK_RETRACTION_BYTES = 4 * 2**20
+_MAX_SMALL_REQUEST_COUNT = 100  # Such a request gets twice the room, so a revert cannot block it.
 
 
 class Retractions(RemovalSet):
@@ -57,7 +58,8 @@ class Retractions(RemovalSet):
         removals = unite_removals(retractions)
         # These come first, so that no version in between publishes their rows.
         removals.sort(key=lambda item: item.target not in snapshot.unpublished)
-        await self.add_removals(removals, MAX_BULK_RETRACTION_BYTES if ids[1:] else math.inf)
+        max_bytes = MAX_BULK_RETRACTION_BYTES * (1 if len(ids) > _MAX_SMALL_REQUEST_COUNT else 2)
+        await self.add_removals(removals, max_bytes if len(ids) > 1 else math.inf)
         snapshot = await self.read_ledger(list_ledger_keys(self._name))
         return await self._read_locally(self._create_results, snapshot, ids)
 

@@ -217,7 +217,7 @@ async def test_a_held_resend_of_a_rejected_original_is_approved_as_retracted(nod
 
 
 async def test_a_bulk_retraction_waits_for_a_version_but_a_single_one_does_not(nodes, monkeypatch):
-    monkeypatch.setattr(retractions, "MAX_BULK_RETRACTION_BYTES", 250)
+    monkeypatch.setattr(retractions, "MAX_BULK_RETRACTION_BYTES", 200)
     monkeypatch.setattr(retractions, "_MAX_SMALL_REQUEST_COUNT", 2)
     monkeypatch.setattr(removal_set, "_TRANSACTION_REMOVAL_COUNT", 2)
     monkeypatch.setattr(removal_set, "_VERSION_WAIT_SECONDS", 0.0)

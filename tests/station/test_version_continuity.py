@@ -80,13 +80,14 @@ def test_a_second_restore_continues_above_the_fast_clock_of_the_first(
 ):
     line = clientless_line
     clusters.run_command("backup", "backup")
+    shutil.copytree(line.directory / "backup", line.directory / "copy")  # It records no restore.
     restore_with_fast_clock(clusters)
     lost_version = line.publish_vectors(line.sample_patches(1, offset=3))
     lost_vector_id = line.get_head().next_vector_id
     with clusters.open_station(scoring=scoring) as station:
         station.calibrate_threshold(line.sample_parts(19), 0.05)
         assert wait_for_pass(line, station) == lost_version
-    clusters.restore_backup("backup")
+    clusters.restore_backup("copy")
     assert line.get_head().version < lost_version
     with clusters.open_station(scoring=scoring) as station:
         assert wait_for_pass(line, station) > lost_version

@@ -128,6 +128,8 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Scoring on a replica at the station](station-replicas.md)
 - [Reports from stations, and shared IDs](station-reports.md)
 - [The fleet's verdicts](fleet-verdicts.md)
+- [Numbered verdicts](numbered-verdicts.md)
+- [Evicted patches whose cover is removed](evicted-covers.md)
 - [Setting up a station without copying files](station-enrollment.md)
 - [A retracted defect never returns](station-retractions.md)
 - [The station service and the audit trail](station-service.md)

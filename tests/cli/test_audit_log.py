@@ -68,6 +68,7 @@ def test_each_decision_has_its_author_time_and_reason_also_after_the_deletion(
     ]
     entries = reviewer.list_audit_entries()
     assert list_decisions(entries) == expected
+    assert entries[3].description == f"contribution_id={held_ids[0]} of station_id=s4"
     assert entries[-1].description == "capacity from 1000 to 500"
     assert all(started_at <= e.created_at <= time.time() and e.part_type == name for e in entries)
     selected = reviewer.list_audit_entries(name, since=entries[4].created_at, author="ada")

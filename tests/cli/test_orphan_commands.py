@@ -8,10 +8,13 @@ from refbank.banks.store import PartTypeStore
 from refbank.protocol.records import LedgerRecord
 from refbank.protocol.withdrawals import RowSelection
 from refbank.server.archive.entry_copies import EntryCopies, read_all_copies
+from refbank.server.cluster.audit_records import Attribution
 from refbank.server.ledger.tail import get_contribution_id
 from refbank.testing import LocalCluster, NodeSpec
 from refbank.testing.directories import find_part_type_directory
 from refbank.testing.waiting import wait_until
+
+from .test_audit_log import post_records
 
 pytestmark = pytest.mark.timeout(900)
 
@@ -79,6 +82,7 @@ def test_restore_and_discard_can_be_repeated(cli, cluster, orphan_ids):
     wait_until_listed(client, orphan_ids)
     assert "no orphans with" in cli.read_error("orphans", "restore", "door", "0" * 32)
     assert "does not exist" in cli.read_error("orphans", "restore", "dor")
+    assert "no discard has named" in cli.read_error("orphans", "discard", "door", "0" * 32, "--yes")
     commands = [
         ("restore", "door", orphan_ids[0]),
         ("discard", "door", orphan_ids[1], "--yes", "--reason", "defective"),
@@ -99,7 +103,10 @@ def test_a_discard_that_a_node_failure_interrupts_can_be_repeated(cli, cluster, 
     cluster.start_node(2)
     wait_until_listed(client, orphan_ids)
     cluster.kill_node(2)
-    # The node was killed after it had deleted the first of the requested copies.
+    # The discard was recorded, and the node was killed after it had deleted the first copy.
+    description = ", ".join(f"contribution_id={key}" for key in orphan_ids[:2])
+    record = Attribution("admin").create_record("part-type/door", "orphan_discard", description)
+    post_records(client, "/v1/records", [record])
     (directory,) = cluster.get_data_directory(2).glob("*/door@*/entries")
     copies = EntryCopies(directory.parent)
     copies.delete_entries(

@@ -171,6 +171,17 @@ def test_a_site_without_earlier_hours_is_compared_with_a_default():
     assert subjects == ["door/site-p0"]
 
 
+@pytest.mark.parametrize(("rate", "expected"), [(0.01, []), (0.3, ["door/station-p0-s7"])])
+def test_one_station_among_many_of_a_plant_is_named(rate, expected):
+    rng, tables = np.random.default_rng(0), {}
+    for hour in range(24):
+        rates = [rate if (index, hour) == (7, 23) else 0.01 for index in range(40)]
+        fails = enumerate(rng.binomial(7200, rates).tolist())
+        items = [create_item(f"p0-s{i}", hour, 1, 7200 - count, count) for i, count in fails]
+        tables[hour] = CountTable.from_tallies([(item, item.tallies[0]) for item in items])
+    assert [problem.subject for problem in find_jump_problems("door", tables)] == expected
+
+
 def create_page(station_id, answer_id, index, verdict_count, is_last=True):
     fields = dict.fromkeys(("part_id", "version", "score", "threshold", "reason"))
     verdict = FleetVerdict(station_id=station_id, inspected_at=0, outcome="pass", **fields)

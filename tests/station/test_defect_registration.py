@@ -127,6 +127,7 @@ def test_a_sync_renews_the_cap_and_sends_the_stations_decisions(line):
     entries = line.client.list_audit_entries(line.part_type)
     assert [(entry.action, entry.operator, entry.reason) for entry in entries] == [
         ("skipped_review", None, None),
+        ("calibration", None, None),
         ("dismissal", None, "a good part"),
         ("calibration", "Ana", None),
         ("defect_removal", "Bo", "a good part too"),

@@ -6,6 +6,7 @@ manifest names. Each later read copies the row to private memory, and compares t
 
 from __future__ import annotations
 
+import errno
 import os
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -55,6 +56,15 @@ class RowTable:
         return cls(ids[order], locations[order], checksums[order])
 
 
+def _check_free_descriptor(path: str) -> None:
+    """The kernel that reads rows returns no errno."""
+    try:
+        os.close(os.open(path, os.O_RDONLY))
+    except OSError as error:
+        if error.errno in (errno.EMFILE, errno.ENFILE):
+            raise UnavailableError(f"cannot open {path}: {error.strerror}") from error
+
+
 class RowReader:
     """The reads of one blob store. Thread-safe. No file stays open between two reads."""
 
@@ -82,6 +92,7 @@ class RowReader:
         files, offsets = np.divmod(locations, 1 << FILE_SHIFT)
         request = ReadRequest.create(paths, files, offsets, 4 * dimension)
         if (failed_file := self._run_request(request, cancellation)) >= 0:
+            _check_free_descriptor(paths[failed_file])
             raise self.report_damage(digests[failed_file])
         return request.buffer.view(np.float32).reshape(-1, dimension)
 

@@ -37,7 +37,7 @@ from refbank.errors import (
 )
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.credentials import read_claims
-from refbank.protocol.ledger import Receipt
+from refbank.protocol.ledger import ContributionRecord, Receipt
 from refbank.protocol.limits import MAX_CONTRIBUTION_ROW_COUNT, MAX_SCORE_PATCH_COUNT
 from refbank.protocol.origins import Approval, ApprovalRows, Origins
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
@@ -69,6 +69,10 @@ def _list_published_receipts(client: Client, part_type: str, station_id: str) ->
     except NotFoundError:  # no version yet
         return {}
     return {record.receipt.digest: record.receipt for record in records}
+
+
+def _is_removed(record: ContributionRecord) -> bool:
+    return bool(record.retraction) or len(record.list_withdrawn_rows()) == record.receipt.row_count
 
 
 def _create_review_error(
@@ -219,14 +223,22 @@ def contribute_file(
                 f"rows of contribution {contribution_id} are withdrawn, and are not added again",
                 file=sys.stderr,
             )
-        if record.retraction:
-            print(f"warning: contribution {contribution_id} is retracted for good", file=sys.stderr)
-        elif record.residual_radius < residual_radius < UNKNOWN_RESIDUAL_RADIUS:
+        if (
+            not record.retraction
+            and record.residual_radius < residual_radius < UNKNOWN_RESIDUAL_RADIUS
+        ):
             raise ConflictError(
                 f"contribution {contribution_id} already has residual_radius="
                 f"{record.residual_radius:g}; to record {residual_radius:g}, pass another "
                 "--station-id"
             )
+    if removed_ids := [key for key, record in records.items() if _is_removed(record)]:
+        if as_json:
+            print_json({"receipts": receipts, "version": version, "removed_ids": removed_ids})
+        raise ConflictError(
+            f"{len(removed_ids)} of the {len(records)} contributions of {file} are retracted or "
+            f"withdrawn for good, so their rows are not in the bank: {', '.join(removed_ids[:10])}"
+        )
     if as_json:
         print_json({"receipts": receipts, "version": version})
         return

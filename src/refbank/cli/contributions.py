@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import operator
 import sys
 from collections import defaultdict
 from collections.abc import Sequence
@@ -42,10 +43,13 @@ from refbank.cli.selection import (
 )
 from refbank.cli.undated_uploads import warn_of_undated_uploads
 from refbank.client.sync_client import Client
-from refbank.errors import InvalidInputError, NotFoundError, UnavailableError
+from refbank.errors import InvalidInputError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.decision_replies import RetractionReply
 from refbank.protocol.ledger import ContributionRecord, Receipt, UnmatchedRetraction
+from refbank.protocol.limits import validate_name
 from refbank.protocol.selection import Selection
+
+_SEARCH_SECONDS = 2.0  # for an ID in each other part type
 
 application = typer.Typer()
 
@@ -99,6 +103,8 @@ def list_contributions(
     as_json: JsonOption = False,
 ) -> None:
     """List a version's contributions, each with its distances to the bank that it joined."""
+    if station_id is not None:
+        validate_name(station_id, "station_id")
     with open_client(config) as client:
         records = client.list_contributions(
             part_type,
@@ -255,6 +261,28 @@ def _wait_until_retracted(
     ]
 
 
+def _check_unmatched_id(client: Client, part_type: str, contribution_id: str) -> None:
+    """Refuse an ID that is evidently not a lost contribution's, but a mistake.
+
+    IDs are hashes, so two of them agree in half of their digits only if one is mistyped.
+    """
+    known_ids = [record.receipt.contribution_id for record in client.find_contributions(part_type)]
+    prefix = f"nothing is retracted: part_type={part_type!r} has no contribution {contribution_id}"
+    for key in known_ids:
+        if key != contribution_id and 2 * sum(map(operator.eq, key, contribution_id)) >= len(key):
+            raise NotFoundError(f"{prefix}; did you mean {key}?")
+    for name in list_part_type_names(client, None):
+        try:
+            if name != part_type:
+                client.get_contribution(name, contribution_id, timeout_seconds=_SEARCH_SECONDS)
+                break
+        except RefbankError:
+            continue
+    else:
+        return
+    raise NotFoundError(f"{prefix}, but part_type={name!r} has")
+
+
 def _print_unmatched(unmatched: UnmatchedRetraction, as_json: bool) -> None:
     if as_json:
         print_json(unmatched)
@@ -294,6 +322,8 @@ def retract_contributions(
     with open_client(config) as client:
         if part_type is not None and contribution_id is not None:
             result = client.retract_contribution(part_type, contribution_id, reason=reason)
+            if isinstance(result, UnmatchedRetraction):
+                _check_unmatched_id(client, part_type, contribution_id)
             print_backup_state([result.is_backed_up])
             if isinstance(result, UnmatchedRetraction):
                 _print_unmatched(result, as_json)

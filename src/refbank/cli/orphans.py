@@ -102,6 +102,11 @@ def _select_batches(
             if is_requested and part_type == get_part_type_name(item.part_type):
                 raise NotFoundError(f"{description}; pass the listed ID {item.part_type!r}")
         _check_storage_nodes(client, description)
+        if absent_ids and not is_restore:
+            entries = client.list_audit_entries(action="orphan_discard")
+            discarded = "".join(entry.description for entry in entries if entry.part_type == name)
+            if unknown_ids := [key for key in absent_ids if key not in discarded]:
+                raise NotFoundError(f"{description}, and no discard has named {unknown_ids}")
         typer.echo(f"note: {description}", err=True)
     ids = [key for key in contribution_ids or ids if key not in absent_ids]
     return [

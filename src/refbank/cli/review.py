@@ -263,6 +263,11 @@ def reject_contributions(
         else:
             held = _list_held(client, part_type, selection)
             uploads = [(item.part_type, item.contribution_id) for item in held]
+            if retract_recent and not held:
+                raise NotFoundError(
+                    "no held upload matches, so --retract-recent retracts nothing; name the "
+                    "rejected upload's part type and ID, or use `refbank contributions retract`"
+                )
             if held and not yes:
                 print_preview(_print_held, held, as_json)
                 confirm_action(f"reject these {len(held)} uploads")

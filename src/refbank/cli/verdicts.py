@@ -22,6 +22,7 @@ from refbank.cli.output import format_time, format_value, print_json, print_reco
 from refbank.cli.selection import SinceOption, StationOption, UntilOption, parse_selection
 from refbank.errors import InvalidInputError
 from refbank.protocol.csv_records import encode_csv
+from refbank.protocol.limits import validate_name
 from refbank.protocol.verdicts import (
     DEFAULT_QUERY_SECONDS,
     GROUP_KEYS,
@@ -99,7 +100,7 @@ def print_counts(
             until=selection.until,
             version=version,
             site=site,
-            station_id=station_id,
+            station_id=station_id and validate_name(station_id, "station_id"),
         )
     if as_json:
         print_json(counts)

@@ -13,6 +13,7 @@ from __future__ import annotations
 
 import base64
 import difflib
+import hashlib
 import hmac
 import re
 import secrets
@@ -81,12 +82,20 @@ def _append_checksum(random_digits: str) -> str:
 
 
 def create_credential(
-    role: Role, subject: str, part_types: Collection[str] | None = None, may_replicate: bool = False
+    role: Role,
+    subject: str,
+    part_types: Collection[str] | None = None,
+    may_replicate: bool = False,
+    request_key: str | None = None,
 ) -> Credential:
+    """Equal arguments with a `request_key` give the same ID."""
     if part_types is not None:
         part_types = tuple(sorted({validate_name(name, "part_types") for name in part_types}))
+    content = (request_key or secrets.token_hex(16), role, subject, part_types, may_replicate)
     return Credential(
-        credential_id=_append_checksum(secrets.token_hex(8)),
+        credential_id=_append_checksum(
+            hashlib.sha256(msgspec.json.encode(content)).hexdigest()[:16]
+        ),
         role=role,
         subject=validate_name(subject, "subject"),
         part_types=part_types,

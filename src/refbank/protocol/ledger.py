@@ -172,6 +172,7 @@ class Removal(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag
     author: str
     reason: str
     created_at: float
+    rejected_station_id: str | None = None  # for the audit log; unknown before release 0.7.0
 
     @property
     def target(self) -> str:

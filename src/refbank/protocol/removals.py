@@ -160,7 +160,8 @@ def describe_target(removal: Removal) -> str:
     if removal.contribution_id is None and removal.approval is not None:
         return f"batch_id={removal.approval.batch_id} of station_id={removal.station_id}"
     rows = f"{len(removal.row_indices)} rows of " if removal.row_indices else ""
-    return f"{rows}contribution_id={removal.contribution_id}"
+    station = f" of station_id={key}" if (key := removal.rejected_station_id) else ""
+    return f"{rows}contribution_id={removal.contribution_id}{station}"
 
 
 def list_chunk_removals(chunk: LedgerChunk) -> list[Removal]:

@@ -10,7 +10,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterable
-from contextlib import AbstractContextManager, nullcontext, suppress
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import IO, Concatenate, ParamSpec, Self, TypeVar
 
@@ -39,7 +39,7 @@ from refbank.protocol.verdicts import Outcome, VerdictFilter
 from refbank.station.audit.listing import VerdictPage
 from refbank.station.audit.records import create_record, validate_part_id
 from refbank.station.audit.trail import DEFAULT_AUDIT_BUDGET_BYTES
-from refbank.station.calibration.calibrator import CalibrationOptions
+from refbank.station.calibration.calibrator import CALIBRATION_FILE_NAME, CalibrationOptions
 from refbank.station.calibration.part_shapes import convert_to_part
 from refbank.station.calibration.threshold_rule import Calibration
 from refbank.station.components import Components
@@ -415,7 +415,7 @@ class Station:
         Each item of `normal_parts` is one part. At least 1 / `false_reject_rate` - 1 parts are
         needed. The station keeps them, and recalibrates in the background on each new version.
         `timeout_seconds` applies to each request.
-        With `operator`, the next sync adds the calibration to the cluster's audit log.
+        The next sync adds the calibration to the cluster's audit log, with `operator`.
 
         With n parts and no outlier, the threshold is the floor(`false_reject_rate` * (n + 1))-th
         largest of their scores, so on average at most that share of similar parts fails. One time
@@ -444,18 +444,23 @@ class Station:
         dimension = self._prepare_calibration(options.timeout_seconds)
         parts = self._components.images.convert_parts(normal_parts, options.timeout_seconds)
 
-        def record_decision(calibration: Calibration) -> AbstractContextManager[None]:
-            if operator is None:
-                return nullcontext()
-            description = f"threshold={calibration.threshold:.6g} on version={calibration.version}"
-            decisions = self._components.registrar.decisions
-            return decisions.record_decision("calibration", description, attribution)
-
+        record_decision = functools.partial(self._record_calibration, attribution, "")
         calibration = self._components.calibrator.calibrate_threshold(
             parts, dimension, self._components.options.min_patch_count, options, record_decision
         )
         self._check_earlier_batches()
         return calibration
+
+    def _record_calibration(
+        self, attribution: StationAttribution, note: str, calibration: Calibration
+    ) -> AbstractContextManager[None]:
+        description = (
+            f"threshold={calibration.threshold:.6g} on version={calibration.version}{note}"
+        )
+        components = self._components
+        return components.registrar.decisions.record_decision(
+            "calibration", description, attribution, components.directory / CALIBRATION_FILE_NAME
+        )
 
     def _check_earlier_batches(self) -> None:
         components = self._components
@@ -531,8 +536,16 @@ class Station:
                 scorer=components.paths.cluster_scorer,
                 timeout_seconds=timeout_seconds,
             )
+            note = f", imported from station_id={export.header.station_id},"
             calibration = components.calibrator.import_calibration(
-                export.read_parts(), dimension, imported, cluster_bank, may_replace=may_replace
+                export.read_parts(),
+                dimension,
+                imported,
+                cluster_bank,
+                may_replace=may_replace,
+                record_decision=functools.partial(
+                    self._record_calibration, StationAttribution(), note
+                ),
             )
         self._check_earlier_batches()
         return calibration
@@ -667,7 +680,11 @@ class Station:
         self._check_open()
         attribution = create_message(StationAttribution, operator=operator, reason=reason)
         components, description = self._components, f"defect_id={defect_id}"
-        with components.registrar.decisions.record_decision("override", description, attribution):
+        path, decisions = (
+            components.known_defects.get_path(defect_id),
+            components.registrar.decisions,
+        )
+        with decisions.record_decision("override", description, attribution, path):
             components.known_defects.override_defect(defect_id, components.bank)
 
     @_track_call
@@ -681,7 +698,8 @@ class Station:
         self._check_open()
         attribution = create_message(StationAttribution, operator=operator, reason=reason)
         decisions, description = self._components.registrar.decisions, f"defect_id={defect_id}"
-        with decisions.record_decision("defect_removal", description, attribution):
+        path = self._components.known_defects.get_path(defect_id)
+        with decisions.record_decision("defect_removal", description, attribution, path):
             self._components.known_defects.remove_defect(defect_id)
 
     @_defer_close

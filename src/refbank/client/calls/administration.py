@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import secrets
 from collections.abc import Collection
 
 from refbank.client.calls.backups import BackupCalls
@@ -60,7 +61,7 @@ class AdministrationCalls(BackupCalls):
             IssuedCredential,
             timeout_seconds,
             message=message,
-            query={"site": site, **encode_reason(reason)},
+            query={"site": site, "request_id": secrets.token_hex(16), **encode_reason(reason)},
         )
 
     async def create_enrollment(

@@ -41,6 +41,7 @@ from refbank.server.node import Node
 
 class CredentialQuery(ReasonQuery, frozen=True):
     site: str | None = None  # a station's; its scoring-only nodes get only the scoring token
+    request_id: str | None = None  # random; a repeated one lists no second credential
 
 
 class MemberQuery(ReasonQuery, frozen=True):
@@ -102,11 +103,16 @@ class AdministrationApi:
         message = await read_message(request, CredentialRequest)
         if message.role == "reviewer":  # A node of release 0.5.0 cannot decode its record.
             await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "issue role='reviewer'")
-        keyring, site = self._node.keyring, parse_parameters(request.query, CredentialQuery).site
+        keyring, query = self._node.keyring, parse_parameters(request.query, CredentialQuery)
         if (caller := request[CREDENTIAL_KEY]) != keyring.first_administrator:
             await administration.record_administrator(self._coordinator, caller)
         issued = await administration.create_credential(
-            self._coordinator, keyring, message, read_attribution(request), site
+            self._coordinator,
+            keyring,
+            message,
+            read_attribution(request),
+            query.site,
+            query.request_id,
         )
         await self._confirm_entries(issued.credential)
         return create_json_response(issued)

@@ -85,13 +85,22 @@ class OrphanApi:
     async def discard_orphans(self, request: web.Request) -> web.Response:
         name, message = _get_part_type(request), await self._resolve_request(request)
         subject, attribution = format_subject("part-type", name), read_attribution(request)
-        if orphans := await self._orphans.discard_orphans(name, message):
-            description = f"contribution_id={orphans[0].contribution_id}"
-            description += f" and {len(orphans) - 1} more" * (len(orphans) > 1)
-            record = attribution.create_record(subject, "orphan_discard", description)
-            await self._node.cluster_records.commit_records([record])
-            await self._node.cluster_records.confirm_subject(subject)
-        return create_json_response(orphans)
+        records = self._node.cluster_records
+
+        async def record_discard(ids: list[str]) -> None:
+            """An interrupted attempt may have recorded some of them."""
+            audits = (record.audit for record in await records.list_records(subject))
+            listed = "".join(a.description for a in audits if a and a.action == "orphan_discard")
+            if description := ", ".join(
+                f"contribution_id={key}" for key in ids if key not in listed
+            ):
+                record = attribution.create_record(subject, "orphan_discard", description)
+                await records.commit_records([record])
+            await records.confirm_subject(subject)
+
+        return create_json_response(
+            await self._orphans.discard_orphans(name, message, record_discard)
+        )
 
     async def find_own_orphans(self, _: web.Request) -> web.Response:
         return create_json_response(await self._orphans.find_own_orphans())

@@ -65,14 +65,20 @@ async def create_credential(
     request: CredentialRequest,
     attribution: Attribution,
     site: str | None = None,
+    request_id: str | None = None,
 ) -> IssuedCredential:
+    """A repeated `request_id` lists no second credential."""
     if request.role == "admin" and request.part_types is not None:
         raise InvalidInputError(
             f"part_types={list(request.part_types)} cannot limit role='admin', which may issue any "
             "credential; use the role 'reviewer', 'station' or 'reader'"
         )
     credential = credentials.create_credential(
-        request.role, request.subject, request.part_types, request.may_replicate
+        request.role,
+        request.subject,
+        request.part_types,
+        request.may_replicate,
+        request_id and f"{attribution.author}/{request_id}",
     )
     if credential.part_types:
         credential = await _bind_part_types(coordinator, credential)
@@ -88,7 +94,11 @@ async def create_credential(
     subject_key, spelling = _format_subject_key(credential), request.subject.encode()
     audit_puts = _encode_audit_puts(credential, "credential", attribution)
     while True:
-        snapshot = await coordinator.transact(reads=[subject_key, keys.SUBJECTS_INDEXED])
+        snapshot = await coordinator.transact(reads=[key, subject_key, keys.SUBJECTS_INDEXED])
+        if (stored := snapshot.records.get(key)) is not None:
+            if msgspec.json.decode(stored.value, type=Credential) != credential:
+                raise ConflictError(f"the credential of {request_id=} has changed; issue a new one")
+            return issued
         is_indexed = keys.SUBJECTS_INDEXED in snapshot.records
         known = snapshot.records.get(subject_key)
         if not is_indexed or (known is not None and known.value != spelling):

@@ -236,8 +236,16 @@ class Orphans:
     async def list_orphans(self) -> list[Orphan]:
         return [item.create_message() for item in await self._gather_orphans()]
 
-    async def discard_orphans(self, name: str, request: OrphanRequest) -> list[Orphan]:
+    async def discard_orphans(
+        self,
+        name: str,
+        request: OrphanRequest,
+        record_discard: Callable[[list[str]], Awaitable[None]] | None = None,
+    ) -> list[Orphan]:
+        """`record_discard` gets their IDs first, since no repetition finds a deleted orphan."""
         orphans = await self._select_orphans(name, request)
+        if orphans and record_discard:
+            await record_discard([item.contribution_id for item in orphans])
         for node_id in {node_id for item in orphans for node_id in item.node_ids}:
             member, path = self._catalog.members[node_id], f"{ORPHANS_PATH}/{name}/discard"
             await self._peers.call_peer(member, "POST", path, message=request)

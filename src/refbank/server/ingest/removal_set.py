@@ -240,9 +240,12 @@ class RemovalSet(Ledger):
             removals = [item for version in page for item in history.read_removals(version)]
             if page != versions:
                 return RemovalList(removals=removals, next_after_version=page[-1])
-            pending = [*snapshot.pending, *held_uploads.decode_rejections(snapshot.records, name)]
-            pending = history.exclude_recorded(pending, after_version)
-            return RemovalList(removals=unite_removals([*pending, *removals]))
+            rejections = held_uploads.decode_rejections(snapshot.records, name)  # without stations
+            pending, rejections = (
+                history.exclude_recorded(items, after_version)
+                for items in (list(snapshot.pending), rejections)
+            )
+            return RemovalList(removals=unite_removals([*pending, *removals, *rejections]))
 
         return await self._read_locally(create_page)
 

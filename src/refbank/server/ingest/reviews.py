@@ -17,6 +17,7 @@ from refbank.protocol.records import create_audit_record
 from refbank.protocol.reviews import RECENT_UPLOAD_SECONDS, HeldContribution, Rejection
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.ingest.ingest import Ingest, UnreviewedCopiesError
 from refbank.server.ingest.removal_set import RemovalSet
@@ -207,8 +208,11 @@ class Reviews:
                     f"contribution_id={contribution_id} of part_type={self._name!r} is "
                     "acknowledged, so it cannot be rejected; retract it instead"
                 )
+            is_upgraded = self._coordinator.catalog.feature_level >= FEATURE_LEVEL_0_7
             removal = held_uploads.create_rejection(
-                contribution_id, state.review.rejection or rejection
+                contribution_id,
+                state.review.rejection or rejection,
+                state.review.station_id if is_upgraded else None,
             )
             if state.review.rejection is None:
                 trigger_failpoint("review-before-rejection")

@@ -43,13 +43,16 @@ class HeldEntry(msgspec.Struct, frozen=True, kw_only=True):
         return HeldEntry(review=replace(self.review, rejection=rejection), blob=self.blob)
 
 
-def create_rejection(contribution_id: str, rejection: Rejection) -> Removal:
+def create_rejection(
+    contribution_id: str, rejection: Rejection, station_id: str | None = None
+) -> Removal:
     return Removal(
         kind="rejection",
         contribution_id=contribution_id,
         author=rejection.rejected_by,
         reason=rejection.reason or "",
         created_at=rejection.rejected_at,
+        rejected_station_id=station_id,
     )
 
 

@@ -5,14 +5,14 @@ from __future__ import annotations
 import statistics
 import time
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 
 import numpy as np
 from numpy.typing import NDArray
 
 from refbank.protocol.messages import Problem
-from refbank.protocol.verdicts import HOUR_SECONDS
+from refbank.protocol.verdicts import HOUR_SECONDS, GroupKey
 from refbank.server.verdicts.table import CountTable, Integers
 
 WINDOW_HOUR_COUNT = 24  # of the hours with verdicts, so that a weekend keeps the baseline
@@ -27,7 +27,7 @@ Floats = NDArray[np.float64]
 
 @dataclass(frozen=True)
 class _Jump:
-    site: str
+    site: str  # or the station ID
     hour: int
     version: int
     has_new_version: bool  # the site's previous parts had another one
@@ -74,14 +74,59 @@ def _find_site_jump(site: str, cells: Integers) -> _Jump | None:
     )
 
 
-def _describe_jump(part_type: str, jump: _Jump) -> str:
+def _describe_jump(part_type: str, jump: _Jump, key: GroupKey = "site") -> str:
     start = time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(jump.hour * HOUR_SECONDS))
     old = "no earlier parts" if jump.old_rate is None else f"{jump.old_rate:.1%} before"
     return (
-        f"plant {jump.site} has rejected {jump.fail_count / jump.part_count:.1%} of "
-        f"{jump.part_count} parts, against {old}. It began on version {jump.version}, in the hour "
-        f"from {start}. See `refbank verdicts counts {part_type} --by site --by version`."
+        f"{'plant' if key == 'site' else 'station'} {jump.site} has rejected "
+        f"{jump.fail_count / jump.part_count:.1%} of {jump.part_count} parts, against {old}. It "
+        f"began on version {jump.version}, in the hour from {start}. See `refbank verdicts counts "
+        f"{part_type} --by {key} --by version`."
     )
+
+
+def _find_jumps(tables: Mapping[int, CountTable], key: GroupKey) -> tuple[list[_Jump], int]:
+    """Return the jumps of the sites or stations, and how many of those are active."""
+    blocks = defaultdict[str, list[Integers]](list)
+    for hour, details in sorted(tables.items()):
+        table = details.sum_by((key, "version"))
+        hours = np.full_like(table.versions, hour)
+        cells = np.column_stack([hours, table.versions, table.counters[:, :2]])
+        bounds = np.searchsorted(table.source_indices, np.arange(len(table.sources) + 1)).tolist()
+        for (station_id, _, site), start, stop in zip(
+            table.sources, bounds, bounds[1:], strict=False
+        ):
+            blocks[station_id or site].append(cells[start:stop])
+    jumps, active_count = list[_Jump](), 0
+    for name, own_blocks in sorted(blocks.items()):
+        cells = np.concatenate(own_blocks)
+        cells = cells[cells[:, 2:].any(axis=1)]
+        if len(cells) and cells[-1, 0] >= max(tables) - 1:
+            active_count += 1
+            jumps += filter(None, [_find_site_jump(name, cells)])
+    return jumps, active_count
+
+
+def _find_station_problems(
+    part_type: str, tables: Mapping[int, CountTable], jumped_sites: set[str]
+) -> Iterator[Problem]:
+    """A plant's other stations dilute one's rejects. Only those with many rejects are tested."""
+    newest = [table for hour, table in tables.items() if hour >= max(tables) - 1]
+    suspect_ids = set[str]()
+    for table in newest:
+        judged = table.counters[:, :2].sum(axis=1)
+        is_high = table.counters[:, 1] >= np.maximum(_MIN_INCREASE * judged, 1)
+        sources = (table.sources[index] for index in np.unique(table.source_indices[is_high]))
+        suspect_ids.update(key for key, _, site in sources if site not in jumped_sites)
+    selected = {hour: table.select_stations(suspect_ids) for hour, table in tables.items()}
+    for jump in _find_jumps({h: t for h, t in selected.items() if len(t.versions)}, "station_id")[
+        0
+    ]:
+        message = (
+            f"Rejects of {part_type} have jumped: {_describe_jump(part_type, jump, 'station_id')} "
+            "Check that station's parts, camera and lighting."
+        )
+        yield Problem("reject_rate_jump", f"{part_type}/station-{jump.site}", message)
 
 
 def find_jump_problems(part_type: str, tables: Mapping[int, CountTable]) -> list[Problem]:
@@ -90,21 +135,8 @@ def find_jump_problems(part_type: str, tables: Mapping[int, CountTable]) -> list
     A version is named if the jump came with a new one at the only active site, or at several
     that are at least half of them.
     """
-    blocks = defaultdict[str, list[Integers]](list)
-    for hour, details in sorted(tables.items()):
-        table = details.sum_by(("site", "version"))
-        hours = np.full_like(table.versions, hour)
-        cells = np.column_stack([hours, table.versions, table.counters[:, :2]])
-        bounds = np.searchsorted(table.source_indices, np.arange(len(table.sources) + 1)).tolist()
-        for (_, _, site), start, stop in zip(table.sources, bounds, bounds[1:], strict=False):
-            blocks[site].append(cells[start:stop])
-    jumps, site_count = list[_Jump](), 0
-    for site, site_blocks in sorted(blocks.items()):
-        cells = np.concatenate(site_blocks)
-        cells = cells[cells[:, 2:].any(axis=1)]
-        if len(cells) and cells[-1, 0] >= max(tables) - 1:
-            site_count += 1
-            jumps += filter(None, [_find_site_jump(site, cells)])
+    jumps, site_count = _find_jumps(tables, "site")
+    station_problems = list(_find_station_problems(part_type, tables, {j.site for j in jumps}))
     problems, versions = [], [jump.version for jump in jumps if jump.has_new_version]
     if versions and len(versions) >= max(site_count / 2, min(site_count, 2)):
         version = statistics.median_low(versions)
@@ -122,4 +154,4 @@ def find_jump_problems(part_type: str, tables: Mapping[int, CountTable]) -> list
             "plant's parts, cameras and lighting."
         )
         problems.append(Problem("reject_rate_jump", f"{part_type}/site-{jump.site}", message))
-    return problems
+    return problems + station_problems

@@ -93,6 +93,13 @@ class CountTable:
         )[self.source_indices]
         if version is not None:
             is_selected &= self.versions == version
+        return self._select_mask(is_selected)
+
+    def select_stations(self, station_ids: Collection[str]) -> CountTable:
+        is_selected = np.array([source[0] in station_ids for source in self.sources])
+        return self._select_mask(is_selected[self.source_indices])
+
+    def _select_mask(self, is_selected: NDArray[np.bool_]) -> CountTable:
         return CountTable(
             self.sources,
             self.source_indices[is_selected],

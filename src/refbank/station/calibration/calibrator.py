@@ -341,6 +341,7 @@ class Calibrator:
         cluster_bank: PartTypeClient,
         *,
         may_replace: bool,
+        record_decision: Callable[[Calibration], AbstractContextManager[None]],
     ) -> Calibration:
         """Continue `imported`, with the cap that its PC has reached since the export.
 
@@ -359,7 +360,8 @@ class Calibrator:
                 with contextlib.suppress(NotFoundError):
                     previous = self._compute_calibration(parts, old_bank, previous, version)
             calibration = self._compute_calibration(parts, bank, previous)
-            self._store_calibration(parts, calibration, imported)
+            with record_decision(calibration):
+                self._store_calibration(parts, calibration, imported)
             return calibration
 
     def request_version(self, version: int) -> None:

@@ -64,7 +64,7 @@ class DefectFiles:
         self._directory = state_directory / "known-defects"
         self._index_path = state_directory / "known-defect-ids"
 
-    def _get_path(self, defect_id: str) -> Path:
+    def get_path(self, defect_id: str) -> Path:
         """The prefix keeps IDs apart on a file system that ignores case or reserves names."""
         return self._directory / f"{blake3(defect_id.encode()).hexdigest(4)}-{defect_id}.defect"
 
@@ -86,7 +86,7 @@ class DefectFiles:
 
     def read_defect(self, defect_id: str) -> tuple[KnownDefect, Vectors] | None:
         """Return None if the file is missing or corrupt."""
-        if (encoded := read_checked_file(path := self._get_path(defect_id))) is None:
+        if (encoded := read_checked_file(path := self.get_path(defect_id))) is None:
             logger.error("%s is missing or corrupt", path)
             return None
         defect, data = msgspec.msgpack.decode(encoded, type=tuple[KnownDefect, bytes])
@@ -97,7 +97,7 @@ class DefectFiles:
     def write_defect(self, defect_id: str, defect: KnownDefect, patches: Vectors) -> None:
         create_directory(self._directory)
         encoded = msgspec.msgpack.encode((defect, patches.tobytes()))
-        write_checked_file(path := self._get_path(defect_id), encoded)
+        write_checked_file(path := self.get_path(defect_id), encoded)
         if (marker_path := path.with_suffix(_ENDED_SUFFIX)).exists():
             marker_path.unlink()
             sync_directory(self._directory)
@@ -106,14 +106,14 @@ class DefectFiles:
     def update_override(self, defect_id: str, defect: KnownDefect) -> None:
         """An empty file, which a full disk can store, ends the override until the rewrite."""
         if not defect.is_overridden:
-            self._get_path(defect_id).with_suffix(_ENDED_SUFFIX).touch(mode=0o600)
+            self.get_path(defect_id).with_suffix(_ENDED_SUFFIX).touch(mode=0o600)
             sync_directory(self._directory)
         if (stored := self.read_defect(defect_id)) is not None:
             self.write_defect(defect_id, defect, stored[1])
 
     def delete_defect(self, defect_id: str) -> None:
         """The renamed file is a tombstone until the index is rewritten. That needs no space."""
-        if not (path := self._get_path(defect_id)).exists():
+        if not (path := self.get_path(defect_id)).exists():
             create_directory(self._directory)
             path.touch()
         path.replace(path.with_suffix(".removed"))

@@ -183,6 +183,10 @@ class KnownDefects:
         if defect_id not in self._defects:
             raise NotFoundError(f"the station has no known defect with defect_id={defect_id!r:.80}")
 
+    def get_path(self, defect_id: str) -> Path:
+        self._check_exists(defect_id)
+        return self._files.get_path(defect_id)
+
     def remove_defect(self, defect_id: str) -> None:
         with self._write_lock:
             self._check_exists(defect_id)

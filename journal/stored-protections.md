@@ -30,9 +30,29 @@ None of the rejected options was built.
 
 While a node of 0.6.0 remains, nothing is stored, and a defect is protected while it fails on `stable`.
 
+## Measurements
+
+`python -m benchmarks.verdicts.promotion_gate`, seeds 0, 1 and 2, each once: three nodes on four cores of an overloaded
+machine, 60,000 rows of the tiles, and 12 healthy versions of 4 parts. The benchmark overrides each block.
+
+| | 0.6.0 | Now |
+| --- | --- | --- |
+| Blocked healthy versions, with 21 registered defects | 1, 0, 1 | 1, 0, 1 |
+| Defects of the evaluation set that fail on the first version, of 392 | 14, 10, 76 | 128, 124, 82 |
+| Blocked healthy versions, with that set | 1, 0, 1 | 6, 3, 3 |
+| Median time to the gate's result, with that set; not alternated, and under varying load | 6.5, 7.0, 6.0 s | 4.4, 2.8, 3.1 s |
+
+So the set's blocks rose from 2 to 12 of 36. Without its outliers, the threshold is lower, and lies among many defects'
+scores. Most blocks named one or two defects, and the largest 19.
+
+The property test fails if protections are not stored, if a version without added rows passes, or if an override ignores
+its list. Its random sequences missed a promotion that ignores removals, so that case is a fixed example.
+
 ## Open
 
-- A known defect between its station's threshold and cap is judged by the reported threshold, unless the capacity
-  falls. If a retraction raises that threshold above the defect, the station itself stops passing parts, and the gate
-  blocks later versions.
+- A known defect between its station's threshold and cap is judged by the reported threshold, unless the bank
+  shrinks. If a full bank's evictions raise that threshold above the defect, the station itself stops passing parts, and
+  the gate blocks later versions. Using the cap there would block every version of a full bank.
+- A large retraction makes missed defects fail on `stable` until its repair, which protects them and can block that
+  repair. How often was not measured.
 - The evaluation sets aside outlying scores only. A station also sets aside frames that look unlike the others.

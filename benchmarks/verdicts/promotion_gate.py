@@ -21,6 +21,7 @@ import numpy as np
 import psutil
 
 from refbank import Station
+from refbank.protocol.outlier_rule import find_high_scores
 from refbank.testing import LocalCluster
 from refbank.testing.waiting import wait_until
 
@@ -111,7 +112,8 @@ def check_figures(cluster, tiles, arguments, _):
     rows = bank.client.export_vectors(bank.name, report.version)
     scores = compute_scores([*tiles.good, *tiles.defective], rows)
     labels = np.arange(len(scores)) >= len(tiles.good)
-    threshold = np.sort(scores[~labels])[-max((len(tiles.good) + 1) // 100, 1)]
+    good_scores = np.sort(scores[~labels][~find_high_scores(scores[~labels])])
+    threshold = good_scores[-max((len(good_scores) + 1) // 100, 1)]
     _, false_count, _, detected_count = metrics.confusion_matrix(labels, scores > threshold).flat
     is_detected = scores[labels] > threshold
     expected = {

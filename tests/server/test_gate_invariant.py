@@ -5,7 +5,7 @@ import contextlib
 import itertools
 
 import numpy as np
-from hypothesis import HealthCheck, given, settings
+from hypothesis import HealthCheck, example, given, settings
 from hypothesis import strategies as st
 
 from refbank.banks.export import read_row_ids, read_vectors
@@ -29,7 +29,8 @@ STEP = st.one_of(
         )
     )
 )
-# A crash after that number of a step's writes, or a retraction during that number of its searches.
+# A crash after that number of a step's writes, or a retraction after that number of its searches
+# and results of the gate.
 FAULT = st.one_of(st.none(), st.tuples(st.sampled_from(["crash", "removal"]), st.integers(1, 4)))
 
 
@@ -40,8 +41,18 @@ class Model:
         self.plant, self.receipts, self.removed_ids = plant, [], set()
         self.protected, self.accepted = set(), set()  # of (station ID, defect ID)
         self.stable = self.remaining_write_count = None
+        self._observe_gate()
         self._store = plant.node.coordinator.store
         self._transact, self._store.transact = self._store.transact, self._transact_until_crash
+
+    def _observe_gate(self):
+        async def judge_version(*arguments):
+            defects = await find_blocking_defects(*arguments)
+            await self.plant.on_scoring()
+            return defects
+
+        find_blocking_defects = self.plant.gate.find_blocking_defects
+        self.plant.gate.find_blocking_defects = judge_version
 
     async def _transact_until_crash(self, **options):
         if self.remaining_write_count == 0:
@@ -162,6 +173,7 @@ class Model:
         except UnavailableError as error:
             assert self.remaining_write_count == 0 or "lacks the newest removals" in str(error)
             self.plant.create_components()
+            self._observe_gate()
         self.remaining_write_count = self.plant.on_scoring.side_effect = None
         await self.check_invariant()
         self.accepted = set()
@@ -173,6 +185,14 @@ class Model:
     suppress_health_check=list(HealthCheck),
 )
 @given(steps=st.lists(st.tuples(STEP, FAULT, st.booleans()), min_size=12, max_size=24))
+@example(  # The defect passes through an upload, which is retracted while a copy is judged.
+    steps=[
+        (("upload_point", 11), None, True),
+        (("add_defective_part", 11), None, False),
+        (("upload_point", 11), None, False),
+        (("run_gate", 1), ("removal", 4), False),
+    ]
+)
 def test_a_defect_that_has_failed_on_stable_never_passes_there(
     tmp_path_factory, create_group, monkeypatch, steps
 ):

@@ -1,5 +1,6 @@
 """A defect that has failed on `stable` stays protected until a person decides otherwise."""
 
+import asyncio
 from unittest.mock import AsyncMock
 
 import msgspec
@@ -14,7 +15,7 @@ from refbank.server.channels.store import read_snapshot, write_state
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.ingest.record_set import RecordSet
 from refbank.server.quality import protections
-from tests.server.gate_plant import STATION, Plant, create_points
+from tests.server.gate_plant import CAP, STATION, THRESHOLD, Plant, create_points
 
 CRACK, DENT, VARIANT = create_points(20), create_points(20, axis=1), create_points(40, axis=5)
 
@@ -122,6 +123,16 @@ async def test_a_higher_threshold_of_its_station_ends_no_protection(plant):
     message = DefectThreshold(threshold=30, threshold_cap=31)
     await plant.registrations.renew_threshold(plant.archive, "line-1", message, STATION)
     await plant.publish_rows(CRACK)
+    assert await plant.run_gate() == stable.version
+
+
+async def test_a_smaller_bank_is_judged_by_the_cap_that_it_may_raise_a_threshold_to(plant):
+    await plant.submit_rows(create_points(0))
+    healthy = await plant.submit_rows(VARIANT)
+    stable = await plant.node.publish_version()
+    await plant.register_defect("crack", create_points((THRESHOLD + CAP) / 2))
+    await plant.node.retract_contribution(healthy)
+    await plant.node.publish_version()
     assert await plant.run_gate() == stable.version
 
 
@@ -237,6 +248,15 @@ async def test_beside_release_0_6_the_gate_stores_no_protection(tmp_path, create
     assert await plant.run_gate() == healthy.version
     latest = await RecordSet(plant.archive).read_latest()
     assert not any(isinstance(record.value, StoredProtection) for record in latest.values())
+
+
+async def test_concurrent_additions_on_two_nodes_each_raise_the_revision(nodes):
+    plants = Plant(nodes[0]), Plant(nodes[1])
+    await protect_crack(plants[0])
+    revision = (await plants[0].read_state()).gate_revision
+    additions = (p.add_part(f"dent-{i}", "defective", DENT + i) for i, p in enumerate(plants))
+    await asyncio.gather(*additions)
+    assert (await plants[0].read_state()).gate_revision == revision + 2
 
 
 async def test_changes_to_a_protection_are_audited(plant):

@@ -18,7 +18,7 @@ from msgspec import Meta
 
 from refbank.protocol.limits import MAX_SEQUENCE
 
-MAX_CHANGE_COUNT = 36  # of one transaction, in which each takes up to three operations
+MAX_CHANGE_COUNT = 32  # of one transaction, in which each takes up to three operations
 _MAX_CONCURRENT_COUNT = 8 * MAX_CHANGE_COUNT  # updates of one part type, on all nodes of its group
 _SEQUENCES_PER_VERSION = 2048  # The first versions of two epochs differ by thousands.
 

@@ -56,7 +56,7 @@ class ProtectionMonitor:
         part_type, member = self._catalog.part_types.get(name), self._peers.member
         if part_type is None or part_type.group != member.group or name not in self._catalog.heads:
             return None
-        if rank_members(self._members, name)[:1] != [member]:
+        if part_type.is_retired or rank_members(self._members, name)[:1] != [member]:
             return None
         if (state := self._catalog.channels.get(name)) is None or state.stable is None:
             return part_type.part_type_id, state

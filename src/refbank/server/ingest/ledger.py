@@ -19,6 +19,7 @@ from refbank.protocol.removal_notices import RemovalNotice, decode_notices, enco
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7, decode_head
+from refbank.server.ingest.gate_revisions import encode_gate_revision
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger import held_uploads
 from refbank.server.ledger.held_uploads import HeldEntry
@@ -27,6 +28,7 @@ from refbank.server.ledger.snapshot import LedgerSnapshot, list_removal_keys
 from refbank.server.ledger.tail import ENTRY_DECODER
 from refbank.storage.metadata import TransactionResult
 
+_CHANNEL_ATTEMPT_COUNT = 8  # A key that the write cannot read may have changed too.
 _HOLD_WAIT_SECONDS = 15.0
 
 # Without them, N concurrent removals on one node would take N * N transactions.
@@ -62,10 +64,12 @@ class Ledger:
         *,
         needs_version: bool = True,
         removed_ids: IdRanges | None = None,
+        has_defects: bool | None = None,
     ) -> bool:
         """Write the absent keys `puts` if the head and `checked_keys` are as in `snapshot`.
 
-        With `removed_ids`, the signed head names a new removal position and those IDs.
+        With `removed_ids`, the signed head names a new removal position and those IDs. Pass
+        `has_defects` if the gate reads the records, as for `encode_gate_revision`.
         """
         conditions = dict.fromkeys([*puts, self._lock_key, self._rollback_key], 0)
         conditions |= snapshot.get_revisions([self._head_key, *checked_keys])
@@ -74,6 +78,8 @@ class Ledger:
             puts[keys.PENDING + self._name] = b"1"
         if removed_ids is not None:
             result = await self._write_with_notice(snapshot, conditions, puts, deletes, removed_ids)
+        elif has_defects is not None:
+            result = await self._write_with_gate_revision(snapshot, conditions, puts, has_defects)
         elif any(key.startswith(keys.CATALOG) for key in puts):
             result = await self._coordinator.write_catalog(
                 conditions, puts, deletes, reads=[self._lock_key]
@@ -92,6 +98,30 @@ class Ledger:
                 )
             await self._wait_until_unlocked(snapshot)
         return result.succeeded
+
+    async def _write_with_gate_revision(
+        self,
+        snapshot: LedgerSnapshot,
+        conditions: Mapping[str, int],
+        puts: Mapping[str, bytes],
+        has_defects: bool,
+    ) -> TransactionResult:
+        """Every node's records change the channel, so that conflict repeats only this write."""
+        channel_key, result = keys.CHANNELS + self._name, snapshot.result
+        reads = [self._head_key, self._lock_key, self._rollback_key]
+        for _ in range(_CHANNEL_ATTEMPT_COUNT):
+            revision = result.get_revision(channel_key)
+            channel_puts = encode_gate_revision(self._name, result.records, has_defects=has_defects)
+            expected = {**conditions, channel_key: revision}
+            if not channel_puts:
+                return await self._coordinator.transact(conditions=expected, puts=puts, reads=reads)
+            result = await self._coordinator.write_catalog(
+                expected, {**puts, **channel_puts}, (), self._archive.list_group(), [self._lock_key]
+            )
+            is_outdated = any(result.get_revision(key) != conditions[key] for key in reads)
+            if result.succeeded or is_outdated or result.get_revision(channel_key) == revision:
+                break
+        return result
 
     async def _write_with_notice(
         self,

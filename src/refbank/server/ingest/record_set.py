@@ -199,13 +199,10 @@ class RecordSet(Ledger):
                 return error, None, []
         return decision, None, []
 
-    def _encode_gate_revision(
-        self, snapshot: LedgerSnapshot, records: Sequence[LedgerRecord]
-    ) -> dict[str, bytes]:
+    def _has_defects(self, snapshot: LedgerSnapshot, added: Sequence[LedgerRecord]) -> bool:
         latest = dict(self._compute_latest(snapshot))
-        apply_records(latest, records)
-        is_protected = has_defects(latest.values())
-        return encode_gate_revision(self._name, snapshot.records, has_defects=is_protected)
+        apply_records(latest, added)
+        return has_defects(latest.values())
 
     async def _confirm_gate_revision(self, record_keys: Iterable[str | None]) -> None:
         channel = self._coordinator.catalog.channels.get(self._name)
@@ -238,9 +235,9 @@ class RecordSet(Ledger):
                     entries.append(decision)  # Its writer may have crashed.
                 outcomes.append(decision)
             updates = [item for item in decisions if isinstance(item, Update)]
+            is_protected = None
             if any(is_gate_key(item.record.key) and not item.is_routine for item in updates):
-                puts |= self._encode_gate_revision(snapshot, [item.record for item in updates])
-                checked_keys.append(channel_key)
+                is_protected = self._has_defects(snapshot, [item.record for item in updates])
             replaced = (
                 record
                 for record, (decision, blob, _) in zip(earlier, stored, strict=True)
@@ -251,6 +248,7 @@ class RecordSet(Ledger):
                 {},
                 checked_keys,
                 overwrites=puts,
+                has_defects=is_protected,
                 needs_version=self._needs_version(snapshot, frees_blobs=any(replaced)),
             ):
                 if entries:
@@ -277,7 +275,8 @@ class RecordSet(Ledger):
             # It ignores the tail's lock, since a restore adds the records before the head.
             conditions = snapshot.get_revisions([self._head_key, *reset_keys])
             if any(is_gate_key(record.key) for record in missing):
-                puts |= self._encode_gate_revision(snapshot, missing)
+                is_protected = self._has_defects(snapshot, missing)
+                puts |= encode_gate_revision(name, snapshot.records, has_defects=is_protected)
                 conditions |= snapshot.get_revisions([channel_key])
             changes_guard = any(isinstance(r.value, StoredCopies | KeptCopies) for r in missing)
             if changes_guard and self._head_key in snapshot.records:  # A new list must follow.

@@ -180,7 +180,7 @@ class _Comparison:
         ]
         stable_scores = await self._stable.score_without_removed_rows([b for _, b in suspects])
         # A smaller bank raises the good parts' scores, and so the station's threshold.
-        is_smaller = self._candidate.manifest.capacity < self._stable.manifest.capacity
+        is_smaller = self._candidate.manifest.row_count < self._stable.manifest.row_count
         is_stored, blocks = _can_store_protections(self._archive), list[Block]()
         for defect, blob in suspects:
             # The cap would block every version for a defect that is already within it.

@@ -185,6 +185,24 @@ def test_the_counts_name_a_station_that_has_stopped_reporting(is_closed):
     assert bool(describe_short_counts(CountQuery(), history, 600.0)) != is_closed
 
 
+@pytest.mark.xfail(strict=True, reason="a full disk keeps only the verdicts that fit the reserve")
+def test_a_restart_on_a_full_disk_keeps_any_number_of_verdicts(tmp_path, monkeypatch):
+    monkeypatch.setattr(store.AuditWriter, "append_records", fail_write)
+    with open_trail(tmp_path, range(1000), store.MIN_BUDGET_BYTES):
+        pass
+    byte_count = sum(path.stat().st_size for path in tmp_path.glob("audit-recent-*"))
+    assert byte_count <= crash_log.compute_log_bytes(store.MIN_BUDGET_BYTES)
+
+
+@pytest.mark.xfail(strict=True, reason="a tally from before the first reply has the station's hour")
+def test_a_verdict_before_the_first_reply_is_counted_in_the_clusters_hour(tmp_path):
+    with open_trail(tmp_path) as audit:
+        audit.add_record(create_record(0, time.time() - 365 * 86_400))
+        audit.record_cluster_time(time.time())
+        audit.list_records(ALL, 1)
+        assert audit.read_tallies().tallies[0].hour >= time.time() // 3600 - 1
+
+
 @pytest.mark.skipif(sys.platform != "linux", reason="needs RLIMIT_FSIZE")
 @pytest.mark.parametrize("option", ["--csv", "--json"])
 def test_unbuffered_output_that_is_cut_short_is_an_error(tmp_path, option):

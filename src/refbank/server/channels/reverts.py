@@ -120,11 +120,33 @@ class Reverts(Retractions):
             if record.receipt.contribution_id not in seen_ids and record.retraction is None
         ]
 
+    async def _lacks_entry(
+        self, records: Sequence[ContributionRecord], author: str, reason: str
+    ) -> bool:
+        """Return whether an earlier attempt has retracted `records`, but not written its entry."""
+        retractions = (record.retraction for record in records if record.retraction)
+        times = [
+            r.retracted_at for r in retractions if (r.retracted_by, r.reason) == (author, reason)
+        ]
+        cursor: int | None = 0
+        while times and cursor is not None:
+            page = await RecordSet(self._archive).list_records(cursor, audit_only=True)
+            entries = (r for r in page.records if r.audit and r.audit.action == "revert")
+            if any(
+                (r.author, r.reason) == (author, reason)
+                for r in entries
+                if r.created_at >= min(times)
+            ):
+                return False
+            cursor = page.next_after_version
+        return bool(times)
+
     async def _retract_records(
         self, request: RevertRequest, records: Sequence[ContributionRecord], author: str
     ) -> None:
+        """The entry comes last, so a refused revert has none. Each retraction has its own."""
         ids = [record.receipt.contribution_id for record in records if record.retraction is None]
-        if not ids:
+        if not ids and not await self._lacks_entry(records, author, request.reason):
             return
         ids.reverse()  # A large revert takes several versions, and the unpublished ones are last.
         entry = create_audit_record(
@@ -134,9 +156,6 @@ class Reverts(Retractions):
             description=_describe_scope(request.scope, records),
         )
         record_id = blake3(msgspec.json.encode([request, author])).hexdigest(16)
-        await RecordSet(self._archive).add_records(
-            [msgspec.structs.replace(entry, record_id=record_id)]
-        )
         for start in range(0, len(ids), PAGE_SIZE):
             retractions = [
                 Retraction(
@@ -148,6 +167,9 @@ class Reverts(Retractions):
                 for contribution_id in ids[start : start + PAGE_SIZE]
             ]
             await self.retract_contributions(retractions)
+        await RecordSet(self._archive).add_records(
+            [msgspec.structs.replace(entry, record_id=record_id)]
+        )
 
     async def _wait_until_applied(self, ids: Sequence[str]) -> int:
         """Return the first version without the rows of `ids`."""

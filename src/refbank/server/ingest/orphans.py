@@ -303,7 +303,7 @@ class Orphans:
             raise OverloadedError(f"part_type={name!r} first publishes its restored bank")
         if content:
             await archive.collector.protect_blobs([entry.blob], archive.version)
-            digest = await asyncio.to_thread(archive.store.blobs.write, [content])
+            digest, _ = await archive.write_new_blob([content])
             if digest != entry.blob:
                 raise InvalidInputError(f"the blob has the digest {digest}; expected {entry.blob}")
         if content and not as_orphan:

@@ -27,8 +27,8 @@ from refbank.deployment.old_disks import find_old_blob, open_old_blobs
 from refbank.errors import InvalidInputError
 from refbank.protocol.ledger import Contribution
 from refbank.protocol.messages import PartType
+from refbank.protocol.orphans import describe_stations
 from refbank.protocol.records import LedgerRecord, list_blob_records
-from refbank.server.ingest.orphans import describe_stations
 from refbank.storage.blobs import BlobStore, MissingBlobError
 from refbank.storage.directories import Directory
 from refbank.system.cores import count_available_cores

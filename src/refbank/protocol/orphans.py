@@ -2,9 +2,14 @@
 
 from __future__ import annotations
 
+from collections import Counter
+from collections.abc import Iterable
+
 import msgspec
 
-from refbank.protocol.ledger import Receipt, Retraction, Withdrawal
+from refbank.protocol.ledger import Contribution, Receipt, Retraction, Withdrawal
+
+_LISTED_STATION_COUNT = 20
 
 
 class Orphan(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,3 +30,12 @@ class OrphanRequest(
 
     contribution_ids: list[str]
     part_type_id: str | None = None  # of a lost part type that had reused the name
+
+
+def describe_stations(uploads: Iterable[Contribution]) -> str:
+    """Return how many of `uploads` each station has."""
+    counts = sorted(Counter(item.receipt.station_id for item in uploads).items())
+    listed = [f"{count} of station {key}" for key, count in counts[:_LISTED_STATION_COUNT]]
+    if other_count := len(counts) - len(listed):
+        listed.append(f"those of {other_count} more stations")
+    return ", ".join(listed)

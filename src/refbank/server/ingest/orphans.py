@@ -7,8 +7,7 @@ import contextlib
 import itertools
 import logging
 import sys
-from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -26,7 +25,7 @@ from refbank.protocol.backups import UploadState
 from refbank.protocol.ledger import Contribution, Removal, compute_contribution_id
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.messages import Member, Problem
-from refbank.protocol.orphans import Orphan, OrphanRequest
+from refbank.protocol.orphans import Orphan, OrphanRequest, describe_stations
 from refbank.protocol.part_type_ids import get_part_type_name
 from refbank.protocol.removals import select_retractions, select_withdrawals
 from refbank.server.admission.backlog import Backlog
@@ -45,7 +44,6 @@ from refbank.storage.blobs import MissingBlobError
 ORPHANS_PATH = "/internal/orphans"
 ORPHAN_BLOB_PATH = ORPHANS_PATH + "/{part_type_id}/blobs/{digest}"
 SEARCH_INTERVAL_SECONDS = 10.0
-_LISTED_STATION_COUNT = 20  # in a problem's message
 
 logger = logging.getLogger(__name__)
 
@@ -91,15 +89,6 @@ def combine_entries(by_node: Mapping[str, Mapping[str, Sequence[Entry]]]) -> lis
             x.contribution.receipt.acknowledged_at if x.contribution else 0,
         ),
     )
-
-
-def describe_stations(uploads: Iterable[Contribution]) -> str:
-    """Return how many of `uploads` each station has."""
-    counts = sorted(Counter(item.receipt.station_id for item in uploads).items())
-    listed = [f"{count} of station {key}" for key, count in counts[:_LISTED_STATION_COUNT]]
-    if other_count := len(counts) - len(listed):
-        listed.append(f"those of {other_count} more stations")
-    return ", ".join(listed)
 
 
 async def _read_upload(archive: Archive, contribution: Contribution) -> Upload:

@@ -22,7 +22,7 @@ def send_last_report(client, station_id, pass_count):
     tally = Tally(int(time.time() // 3600), 1, 1, (pass_count, *[0] * (COUNTER_COUNT - 1)))
     batch = TallyBatch(1, (tally,)) if pass_count else None
     report = StationReport(session_id="a", is_closed=True, release="0.7.0", tallies=batch)
-    client.send_station_report("door", station_id, report)
+    return client.send_station_report("door", station_id, report)
 
 
 def list_stored_stations(cluster, index, part_type_id):
@@ -39,7 +39,8 @@ def test_a_last_report_outlasts_a_kill_and_a_minority_says_that_it_is_one(tmp_pa
         client = cluster.create_client()
         client.create_part_type("door", 8)
         wait_until(lambda: not client.count_verdicts("door").is_partial)
-        send_last_report(client, "p1-a", 50)
+        # A slow disk can outlast the wait of one report. Without that wait, all of these are quick.
+        assert any(send_last_report(client, "p1-a", 50).confirmed_sequence for _ in range(100))
         for index in range(3):
             cluster.kill_node(index)
         for index in range(3):

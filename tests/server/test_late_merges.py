@@ -42,7 +42,9 @@ def run_schedulers(nodes, monkeypatch):
 
     def get_state(member):
         return SimpleNamespace(
-            can_write=True, late_merges=nodes[int(member.node_id)].merges.late_merges
+            can_write=True,
+            late_merges=nodes[int(member.node_id)].merges.late_merges,
+            upload_space_bytes=None,
         )
 
     for node in nodes:
@@ -56,7 +58,7 @@ def run_schedulers(nodes, monkeypatch):
             node.create_services(),
             SimpleNamespace(open_archive=AsyncMock(return_value=node.archive), appended=Signal()),
             Backlog(node.coordinator, 1),
-            SimpleNamespace(watch_merge_step=lambda step: step),
+            SimpleNamespace(watch_merge_step=lambda step: step, watch_request=lambda call: call),
             SimpleNamespace(may_publish=True),
             Mock(),
         )

@@ -24,7 +24,7 @@ async def create_scheduler(node):
         Mock(coordinator=node.coordinator, workers=WorkerPool()),
         SimpleNamespace(open_archive=AsyncMock(return_value=node.archive)),
         SimpleNamespace(pending={"p": work}),
-        SimpleNamespace(watch_merge_step=lambda step: step),
+        SimpleNamespace(watch_merge_step=lambda step: step, watch_request=lambda call: call),
         SimpleNamespace(may_publish=True),
         Mock(),
     )

@@ -102,7 +102,7 @@ def test_the_first_merge_of_an_orphan_has_all_of_its_withdrawn_rows(nodes, has_c
     )
 
 
-@pytest.mark.parametrize("step", ["replicate_blobs", "append_to_tail", "replicate_entries"])
+@pytest.mark.parametrize("step", ["replicate_new_blob", "append_to_tail", "replicate_entries"])
 async def test_an_interrupted_restore_completes_when_it_is_repeated(nodes, monkeypatch, step):
     node, contribution = nodes[0], create_contribution(nodes[0].write_rows(1), 5)
     owner = node.ingest if step == "append_to_tail" else node.archive

@@ -18,13 +18,13 @@ async def record_rollback(node):
 
 
 def run_after_next_replication(node, action):
-    async def replicate_blobs(*arguments, **options):
-        del node.archive.replicate_blobs
-        reset_keys = await node.archive.replicate_blobs(*arguments, **options)
+    async def store_on_majority(*arguments, **options):
+        del node.archive._store_on_majority
+        reset_keys = await node.archive._store_on_majority(*arguments, **options)
         await action()
         return reset_keys
 
-    node.archive.replicate_blobs = replicate_blobs
+    node.archive._store_on_majority = store_on_majority
 
 
 async def test_upload_is_not_acknowledged(nodes):

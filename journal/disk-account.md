@@ -43,6 +43,14 @@ space for a new blob = free
   Manifests and ledger chunks are never deleted this way, so a race costs a refetch and no data.
 - **A replaced record's blob** is freed by the next version. Below the reserve for compactions, the record starts one.
 
+## Filling a cluster
+
+One run: three nodes with disks of 512 MiB on three cores. Six uploaders and one writer of evaluation parts filled three
+part types (256 and 8 dimensions) at once, each with smaller requests after a refusal, and one node was killed at the
+peak. All 514 acknowledged uploads were published, further ones were refused at 7.5 to 9% free, and all nodes listed
+`disk_full`. A retraction in each part type was then applied. The third, on 8 dimensions, took 3.4% of the disk and left
+3.5%, so a fourth of that size would have waited.
+
 ## Options that were dropped
 
 | Option | Why not |

@@ -46,7 +46,7 @@ listed copy kept passing its defect until someone acted.
 | Where is the list? | A key in the metadata store, which no backup has; or ledger records | Records, each with its own key. Listed and kept rows are two sets that only grow, so restores and stations unite them |
 | How does the guard get it? | In the removed ranges, which stations keep for good, so nothing could be kept; or beside them | Beside them. The guard ignores the listed rows that are not kept |
 | Which removed rows count? | Higher caps; or all outliers | All. A node scans each row once and stores the outliers' IDs. On the tiles, 1.9% are outliers; above 32 MiB of them, each screening reads them again |
-| The removing station's own copies? | Left to its `suspect_batch_ids`, which no reviewer sees; or listed | Listed, if an earlier version has them |
+| The removing station's own copies? | Left to its `suspect_batch_ids`, which no reviewer sees; or listed | Listed |
 
 Guarding the outliers' copies was not enough on real features: the patches around the defect in the same image are no
 outliers, and cover it too. So a contribution with a copy also has those rows listed that are nearer to the removed row

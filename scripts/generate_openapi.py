@@ -393,7 +393,7 @@ OPERATIONS = {
         "List the retractions and withdrawals that await a version.", ledger.PendingRemovals
     ),
     "approve_contribution": Operation(
-        "Acknowledge a held upload.", ledger.Receipt, query=audit.ReasonQuery
+        "Acknowledge a held upload.", ledger.Receipt, query=reviews.ApprovalQuery
     ),
     "reject_contribution": Operation(
         "Delete a held upload for good.", decision_replies.RejectionReply, reviews.RejectionRequest

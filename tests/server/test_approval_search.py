@@ -1,7 +1,6 @@
 """The search for the rows of an approval batch depends on no clock."""
 
 import time
-from types import SimpleNamespace
 
 import pytest
 
@@ -22,8 +21,7 @@ async def test_a_batch_is_found_in_all_contributions_after_a_clock_jump(
     approval = Approval(batch_id=1, approved_at=approved_at)
     rows = ApprovalRows(approval=approval, row_indices=(1, 2), patch_indices=(None, None))
     for sequence, now in enumerate([start, start + MONTH_SECONDS]):
-        clock = SimpleNamespace(time=lambda now=now: now, monotonic=time.monotonic)
-        monkeypatch.setattr(ingest, "time", clock)
+        monkeypatch.setattr(ingest, "get_cluster_time", lambda now=now: now)
         query = ContributionQuery(station_id="s", sequence=sequence, skip_review=True)
         origins = Origins(approvals=(rows,), sent_at=approved_at)
         receipts.append(

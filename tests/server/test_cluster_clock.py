@@ -32,6 +32,15 @@ def test_a_majority_of_clocks_corrects_the_own_one(offsets, expected_correction,
     assert bool(list(list_clock_problems("n", offsets))) == has_problem
 
 
+@pytest.mark.parametrize(("is_agreed", "expected_time"), [(False, 4400.0), (True, 5000.0)])
+def test_a_peer_that_knows_a_majority_settles_a_tie(monkeypatch, is_agreed, expected_time):
+    clock = ClusterClock()
+    monkeypatch.setattr(time, "monotonic", lambda: 100.0)
+    monkeypatch.setattr(time, "time", lambda: 4400.0)
+    clock.record_sample("peer", 5000.0, 100.0, is_agreed)
+    assert (clock.get_time(), clock.is_agreed()) == (expected_time, False)
+
+
 def test_a_step_of_the_own_clock_shows_before_the_next_heartbeat(monkeypatch):
     clock = ClusterClock()
     monkeypatch.setattr(time, "monotonic", lambda: 100.0)

@@ -2,12 +2,14 @@
 
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
 from refbank import Station
+from refbank.client.calls import reviews
 from refbank.errors import ConflictError, HeldForReviewError, InvalidInputError, NotFoundError
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.ledger import ContributionQuery
@@ -272,6 +274,30 @@ def test_a_later_copy_is_held_before_the_earlier_one_is_listed(bank):
         bank.publish_rows("b", bank.sample_defective_part())
 
 
+def test_a_stations_own_copy_in_the_version_of_the_removal_is_an_earlier_one():
+    live_rows = np.random.default_rng(0).standard_normal((500, 16), np.float32)
+    removals = [RemovedContribution("a", [0], False, version=7)]
+    removed = RemovedRows(removals, DEFECT.__getitem__, live_rows, may_have_copies=True)
+    assert [bool(removed.find_earlier_copies(DEFECT, v)) for v in (6, 7, 8)] == [True, True, False]
+
+
+def test_an_evicted_copy_hides_no_later_one_and_is_listed_when_it_returns(bank):
+    def list_guarded_ids():
+        result = bank.client.score_patches(bank.name, copies)
+        return set(result.vector_ids[result.is_removed].tolist())
+
+    bank.publish_rows("seed", bank.sample_rows(30_000))
+    copies = DEFECT + 0.1 * bank.sample_rows(2)
+    bank.publish_rows("b", copies[:1])
+    bank.publish_rows("c", copies[1:])
+    bank.remove_defect(bank.publish_rows("a", DEFECT), "retraction")
+    assert len(bank.list_copies()) == 1
+    with pytest.raises(HeldForReviewError):
+        bank.publish_rows("d", DEFECT + 0.1 * bank.sample_rows(1))
+    bank.client.resize_part_type(bank.name, 40_000, reason="memory")
+    wait_until(lambda: len(list_guarded_ids()) == 2, 300)
+
+
 def test_the_patches_around_a_copied_defect_are_listed_with_it(bank):
     part = np.concatenate([DEFECT, 0.6 * DEFECT])  # The second one is no outlier.
     bank.publish_rows("b", np.concatenate([part + 0.01, bank.sample_rows(200)]))
@@ -302,15 +328,21 @@ def test_only_the_copies_that_the_reviewer_has_seen_are_kept(bank, shared_cluste
     assert [entry.reason for entry in entries] == ["an edge", "another edge"]
 
 
-def test_an_approval_asks_again_if_the_held_upload_has_a_copy_of_a_later_removal(bank):
-    removed_id = bank.publish_rows("a", bank.sample_defective_part())
+@pytest.mark.parametrize(("station_id", "removal"), [("a", "withdrawal"), ("b", "retraction")])
+def test_an_approval_asks_again_if_the_held_upload_has_a_copy_of_a_later_removal(
+    bank, monkeypatch, station_id, removal
+):
+    removed_id = bank.publish_rows(station_id, bank.sample_defective_part())
     with pytest.raises(HeldForReviewError):
         bank.publish_rows("b", 1000 * bank.sample_rows(100))
     with pytest.raises(HeldForReviewError, match="earlier upload") as info:
         bank.publish_rows("b", bank.sample_defective_part())
-    bank.remove_defect(removed_id, "withdrawal")
-    with pytest.raises(ConflictError, match="withdrawn vector_id=2000"):
-        bank.client.approve_contribution(bank.name, info.value.contribution_id)
+    bank.remove_defect(removed_id, removal)
+    with monkeypatch.context() as patch:  # The second request repeats the first.
+        patch.setattr(reviews, "secrets", SimpleNamespace(token_hex=lambda count: "00" * count))
+        for _ in range(2):
+            with pytest.raises(ConflictError, match="vector_id=2000"):
+                bank.client.approve_contribution(bank.name, info.value.contribution_id)
     assert "vector_id=2000" in bank.client.list_held_contributions(bank.name)[1].reason
     assert bank.client.list_audit_entries(bank.name, action="approval") == []
     bank.client.approve_contribution(bank.name, info.value.contribution_id)

@@ -9,9 +9,11 @@ from typing import Annotated
 import msgspec
 
 from refbank.errors import InvalidInputError
+from refbank.protocol.audit import ReasonQuery
 from refbank.protocol.ledger import ContributionRecord, Withdrawal
 from refbank.protocol.messages import Text
 from refbank.protocol.origins import Approval
+from refbank.protocol.records import RecordId
 
 BATCH_IDS_HEADER = "Refbank-Batch-Ids"  # A header, since older nodes refuse unknown parameters.
 MAX_BATCH_ID_COUNT = 256
@@ -115,6 +117,10 @@ class NearCopy(msgspec.Struct, frozen=True, kw_only=True):
     removed_vector_id: int
     removed_station_id: str
     distance: float  # between the two rows
+
+
+class ApprovalQuery(ReasonQuery, frozen=True):
+    request_id: RecordId | None = None  # A repetition does not count as a second approval.
 
 
 class KeepRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

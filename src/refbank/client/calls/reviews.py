@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import functools
+import secrets
 from collections.abc import Sequence
 from typing import Any
 
@@ -131,10 +132,14 @@ class ReviewCalls(LedgerCalls):
         reason: str | None = None,
         timeout_seconds: float = UPLOAD_TIMEOUT_SECONDS,
     ) -> Receipt:
-        """Acknowledge a held upload. Raises ConflictError if it has been rejected."""
+        """Acknowledge a held upload. Raises ConflictError if it has been rejected.
+
+        It also does once for a copy of a removed row that the hold's reason did not name.
+        """
+        query = {**encode_reason(reason), "request_id": secrets.token_hex(16)}
         path = format_contribution_path(part_type, contribution_id) + "/approval"
         return await self._request_ledger(
-            part_type, "PUT", path, Receipt, timeout_seconds, query=encode_reason(reason)
+            part_type, "PUT", path, Receipt, timeout_seconds, query=query
         )
 
     async def reject_contribution(

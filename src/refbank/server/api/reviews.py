@@ -9,7 +9,13 @@ from aiohttp import web
 
 from refbank.cluster_clock import get_cluster_time
 from refbank.protocol.audit import RequiredReasonQuery
-from refbank.protocol.reviews import KeepRequest, NoveltyQuery, Rejection, RejectionRequest
+from refbank.protocol.reviews import (
+    ApprovalQuery,
+    KeepRequest,
+    NoveltyQuery,
+    Rejection,
+    RejectionRequest,
+)
 from refbank.server.api.audit import read_attribution
 from refbank.server.api.requests import (
     CREDENTIAL_KEY,
@@ -97,11 +103,11 @@ class ReviewApi:
 
     async def approve_contribution(self, request: web.Request) -> web.Response:
         contribution_id, reviews = get_contribution_id(request), await self._open_reviews(request)
-        attribution = read_attribution(request)
+        query = parse_parameters(request.query, ApprovalQuery)
         async with self._approvals:
             return create_json_response(
                 await reviews.approve_contribution(
-                    contribution_id, attribution.author, attribution.reason
+                    contribution_id, request[CREDENTIAL_KEY].subject, query.reason, query.request_id
                 )
             )
 

@@ -89,6 +89,7 @@ class HeartbeatReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     own_changes: StateChanges | None = None  # as in Heartbeat
     peer_cursor: Cursor | None = None
     unix_time: float | None = None  # by its own clock
+    is_time_agreed: bool = False
 
 
 def rank_members(members: Iterable[Member], key: str) -> list[Member]:
@@ -287,6 +288,7 @@ class Peers:
             own_changes=own_changes,
             peer_cursor=self._peer_states[node_id].cursor if splits_loaded else None,
             unix_time=time.time(),
+            is_time_agreed=CLUSTER_CLOCK.is_agreed(),
         )
 
     def _filter_descendants(
@@ -370,7 +372,7 @@ class Peers:
             self._uplinks.pop(node_id, None)
             return
         if reply.unix_time is not None and member.group is not None and state.node_id == node_id:
-            CLUSTER_CLOCK.record_sample(node_id, reply.unix_time, sent_at)
+            CLUSTER_CLOCK.record_sample(node_id, reply.unix_time, sent_at, reply.is_time_agreed)
         if own_changes and reply.peer_cursor and reply.peer_cursor[0] != own_changes.cursor[0]:
             self.own_state_changed.notify()  # The peer has restarted, and needs the whole state.
         has_changed = state != self._get_direct_state(state.node_id)

@@ -315,9 +315,13 @@ class Ingest(Ledger):
         held = held_uploads.find_review_entry(snapshot.records, self._name, upload.contribution_id)
         screen = self._screens.get_screen(self._archive)
         screening = await screen.screen_upload(upload, vectors, snapshot)
-        if held is None or screening.removed_ids <= held.removed_ids:
+        request_id = upload.approval_request_id
+        if held is None or screening.hold_reason is None:
             return screening
-        if not await self.held_writer.extend_reason(snapshot.result, held, screening):
+        if screening.removed_ids <= held.removed_ids:
+            if request_id is None or request_id != held.refused_request_id:
+                return screening  # Otherwise the client repeats a request whose refusal was lost.
+        elif not await self.held_writer.extend_reason(snapshot.result, held, screening, request_id):
             return None
         raise UnreviewedCopiesError(
             f"contribution_id={upload.contribution_id} stays held for a new reason: "

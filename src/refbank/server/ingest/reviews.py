@@ -130,6 +130,7 @@ class Reviews:
         contribution_id: str,
         approved_by: str,
         reason: str | None = None,
+        request_id: str | None = None,
     ) -> Receipt:
         """Acknowledge a held upload like any other, or return its receipt if it has one."""
         archive = self._archive
@@ -151,6 +152,7 @@ class Reviews:
                 row_count=review.row_count,
                 residual_radius=review.residual_radius,
                 is_approved=True,
+                approval_request_id=request_id,
                 audit_record=create_audit_record(
                     "approval",
                     author=approved_by,

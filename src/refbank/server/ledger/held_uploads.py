@@ -32,6 +32,7 @@ class HeldEntry(msgspec.Struct, frozen=True, kw_only=True):
     review: HeldContribution
     blob: str
     removed_ids: frozenset[int] = frozenset()  # whose near copies the review's reason covers
+    refused_request_id: str | None = None  # of the approval that last extended that reason
 
     def reject(self, removal: Removal) -> HeldEntry:
         """Return the entry with the rejection `removal`, unless it already has one."""

@@ -47,6 +47,7 @@ class Upload:
     batch_ids: tuple[int, ...] = ()
     origins: Origins | None = None
     is_approved: bool = False  # by an administrator
+    approval_request_id: str | None = None
     signature: str | None = None  # verified, from its receipt before a restore
     was_held: bool = False  # by a cluster that has lost its review, as its station says
     audit_record: LedgerRecord | None = None  # It joins the tail together with the upload.

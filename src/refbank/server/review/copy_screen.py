@@ -135,5 +135,9 @@ class CopyScreen:
         nearest_ids = await self._search_bank(copies.rows)
         view = await CopyView.read_from_quorum(self._archive)
         newest_ids = view.ledger.list_newest_ids(_MAX_NEWEST_BYTES // vectors[0].nbytes)
+        # An earlier row that the bank lacks may be a copy which no search has found.
+        newest_ids = newest_ids[
+            newest_ids >= view.ledger.find_first_id(self._store.history.retracted_version + 1)
+        ]
         live_rows = await read_locally(view.read_live_rows, np.union1d(nearest_ids, newest_ids))
         return await read_locally(removed.find_copies, upload, copies.rows, live_rows)

@@ -59,7 +59,7 @@ def _match_rows(
         if record is None or record.first_vector_id is None:  # A recovery has discarded it.
             continue
         receipt, version = record.receipt, record.version or 0
-        matches = removed.find_earlier_copies(rows[own_indices], receipt.station_id, version)
+        matches = removed.find_earlier_copies(rows[own_indices], version)
         if not (matches := {int(vector_ids[own_indices[i]]): m for i, m in matches.items()}):
             continue
         own_ids = range(record.first_vector_id, record.first_vector_id + receipt.row_count)

@@ -50,6 +50,7 @@ from refbank.system.memory import release_free_memory
 COPY_CHECK_SECONDS, _RETRY_SECONDS = 0.5, 3.0
 # A version without a removal rarely matters: its repair may bring an evicted copy back.
 _MAX_RESULT_AGE_SECONDS = 3600.0
+_MAX_REPETITION_SHARE = 0.25  # of the time, for searches on such versions while a copy is listed
 _SEARCH_ROW_COUNT = 4096  # removed rows, after whose search the copies are stored
 _RECORD_COPY_COUNT = 128
 _MAX_REPETITION_COUNT = 8  # of the search, for one request
@@ -110,17 +111,23 @@ class _Search:
         self.version, self.started_at = 0, 0.0  # of the last search of all outliers; monotonic
         self.searched = IdRanges()  # the outliers of published removals that have no further copy
         self.unreviewed: list[NearCopy] = []
+        self.repeatable_at = 0.0  # monotonic
 
 
 def _get_state(archive: Archive) -> object:
     history, catalog = archive.store.history, archive.coordinator.catalog
     revision, level = catalog.get_removal_revision(archive.name), catalog.feature_level
-    return revision, level, history.retracted_version, history.discard_count
+    capacity = catalog.part_types.get(archive.name, archive.part_type).capacity
+    return revision, level, capacity, history.retracted_version, history.discard_count
 
 
 def _is_outdated(archive: Archive, search: _Search, max_age_seconds: float) -> bool:
-    """A result counts for `max_age_seconds` on later versions that remove nothing."""
+    """A result counts for `max_age_seconds` on later versions that remove nothing.
+
+    But a listed copy may cover evicted ones, which any version can bring back.
+    """
     is_old = time.monotonic() - search.started_at >= max_age_seconds
+    is_old |= bool(search.unreviewed) and time.monotonic() >= search.repeatable_at
     return search.state != _get_state(archive) or (is_old and search.version != archive.version)
 
 
@@ -149,7 +156,7 @@ class EarlierCopies:
         self._tasks, self._slots = SingleFlight(), asyncio.Semaphore(_CONCURRENT_SEARCH_COUNT)
 
     async def _search_outliers(self, archive: Archive, search: _Search) -> None:
-        state, version = _get_state(archive), archive.version
+        state, version, started_at = _get_state(archive), archive.version, time.monotonic()
         view, read_locally = await CopyView.read_from_quorum(archive), archive.fetcher.read_locally
         stored, unstored = await read_locally(_list_stored_copies, archive, view), list[NearCopy]()
         can_store = archive.coordinator.catalog.feature_level >= FEATURE_LEVEL_0_7
@@ -158,7 +165,7 @@ class EarlierCopies:
         row_count = min(_SEARCH_ROW_COUNT, count_block_rows(archive.part_type.dimension))
         is_small = sum(len(item.vector_ids) for item in removals) <= row_count
         is_old = time.monotonic() - search.started_at >= _MAX_RESULT_AGE_SECONDS
-        if is_small or is_old or not can_store:
+        if is_small or is_old or not can_store or (stored and search.version != version):
             search.searched, search.started_at = IdRanges(), time.monotonic()
         is_searched = search.searched.contains_ids
         unsearched = [r for r in removals if not is_searched(np.array(r.vector_ids)).all()]
@@ -179,6 +186,7 @@ class EarlierCopies:
         if not can_store:
             search.unreviewed = list({copy.vector_id: copy for copy in unstored}.values())
         search.state, search.version = state, version
+        search.repeatable_at = started_at + (time.monotonic() - started_at) / _MAX_REPETITION_SHARE
         release_free_memory()
 
     async def _update_search(self, archive: Archive, max_age_seconds: float) -> _Search:

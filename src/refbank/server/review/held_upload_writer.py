@@ -114,7 +114,11 @@ class HeldUploadWriter:
             logger.warning("held a contribution for review", extra={"fields": review})
 
     async def extend_reason(
-        self, snapshot: TransactionResult, entry: HeldEntry, screening: Screening
+        self,
+        snapshot: TransactionResult,
+        entry: HeldEntry,
+        screening: Screening,
+        request_id: str | None,
     ) -> bool:
         """Add the copies that `screening` has found. Return False if `snapshot` is outdated."""
         reason = f"{screening.hold_reason}; {entry.review.reason}"[:_MAX_REASON_LENGTH]
@@ -122,6 +126,7 @@ class HeldUploadWriter:
             review=msgspec.structs.replace(entry.review, reason=reason),
             blob=entry.blob,
             removed_ids=entry.removed_ids | screening.removed_ids,
+            refused_request_id=request_id,
         )
         key = held_uploads.list_held_keys(entry.review)[0]
         result = await self._coordinator.transact(

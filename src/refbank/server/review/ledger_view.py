@@ -112,6 +112,11 @@ class LedgerView:
         groups = np.split(vector_ids, starts)[1:]
         return [(owners[start], ids.tolist()) for start, ids in zip(starts, groups, strict=True)]
 
+    def find_first_id(self, version: int) -> int:
+        """Return the lowest vector ID that no version before `version` lists."""
+        later = self.committed[self.committed["version"].searchsorted(version) :]
+        return int(later[0]["first_vector_id"]) if len(later) else self.first_unpublished_id
+
     def list_newest_ids(self, count: int) -> VectorIds:
         """Return the ascending IDs of the last `count` rows, live or not."""
         rows = np.concatenate([self.committed[-count:], self.added])

@@ -211,7 +211,10 @@ class RemovedRows:
     def find_copies(self, upload: Upload, rows: Vectors, live_rows: Vectors) -> Copies:
         """`live_rows` add to the sample. More of them never add a copy."""
         covered = self._find_covered(upload, rows, live_rows)
-        unknown = self._select_rows(lambda item: not item.is_known_to_sender(upload))
+        # A held upload can be older than its station's removal.
+        unknown = self._select_rows(
+            lambda item: upload.is_approved or not item.is_known_to_sender(upload)
+        )
         similar, has_near_rows = self._find_similar(rows, live_rows, unknown, True)
         if not (matches := {index: match[0] for index, match in similar.items()} | covered):
             return Copies(rows[:0], None, has_near_rows=has_near_rows)
@@ -224,17 +227,12 @@ class RemovedRows:
         removed_ids = frozenset(map(self._identify_removal, matches.values()))
         return Copies(rows[sorted(matches)], reason, removed_ids, has_near_rows)
 
-    def find_earlier_copies(
-        self, rows: Vectors, station_id: str | None = None, version: int = 0
-    ) -> dict[int, Match]:
+    def find_earlier_copies(self, rows: Vectors, version: int = 0) -> dict[int, Match]:
         """Map the index of each of the live `rows` that is a copy to its removed row.
 
-        Only the removals after the rows' `version` count, or in it from other stations than
-        `station_id`: that station may already have approved its good parts again.
+        Only the removals in the rows' `version` or a later one count.
         """
-        compared = self._select_rows(
-            lambda item: (item.version or math.inf) >= version + (item.station_id == station_id)
-        )
+        compared = self._select_rows(lambda item: (item.version or math.inf) >= version)
         similar = self._find_similar(rows, rows[:0], compared, False)[0]
         return {index: self._create_match(*item) for index, item in similar.items()}
 

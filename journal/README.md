@@ -164,6 +164,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 ## Measurements and fault tests
 
 - [The independent check of release 0.6.0](faults-release-0.6.md)
+- [Disasters with decisions in the fault campaign](faults-disasters.md)
 - [The independent check of channels, records and shared work](faults-channels-and-scale.md)
 - [The independent check of moves, suspensions and verdict lists](faults-moves-and-suspensions.md)
 - [The independent check of removals, the follower and explicit identity](faults-removals-and-identity.md)

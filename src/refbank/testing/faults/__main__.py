@@ -1,6 +1,7 @@
 """The fault campaign: `python -m refbank.testing.faults --help`."""
 
 import dataclasses
+import random
 import subprocess
 import sys
 from collections import Counter
@@ -13,10 +14,10 @@ import typer
 
 from refbank.deployment.topology import MetadataKind
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.testing.faults import audit, availability
+from refbank.testing.faults import audit, availability, disaster_faults
 from refbank.testing.faults.catalog import list_faults
 from refbank.testing.faults.plant import create_recording_client, run_plant
-from refbank.testing.faults.runner import REPORT_NAME, draw_fault_names, run_faults
+from refbank.testing.faults.runner import REPORT_NAME, draw_fault_names, log_to_file, run_faults
 from refbank.testing.faults.sandbox import get_sandbox_prefix
 from refbank.testing.faults.slow_faults import list_slow_faults
 from refbank.testing.faults.station_load import PlantDirectory
@@ -109,6 +110,30 @@ def run_campaign(
     print(
         f"{fault_counts.total()} faults of {len(fault_counts)} kinds, {violation_count} violations"
     )
+    raise typer.Exit(1 if violation_count else 0)
+
+
+@app.command("disasters")
+def run_disasters(
+    output_directory: Path,
+    first_seed: int = 1,
+    run_count: int = 12,
+    disasters_per_run: int = 3,
+    group_size: Annotated[int, typer.Option(min=1)] = 1,
+) -> None:
+    """Take random decisions before each restore or recovery; exit with 1 if one is lost."""
+    violation_count = 0
+    for seed in range(first_seed, first_seed + run_count):
+        (directory := output_directory.absolute() / f"disasters-{seed}").mkdir(parents=True)
+        disasters = random.Random(seed).choices(disaster_faults.DISASTERS, k=disasters_per_run)
+        try:
+            with log_to_file(directory / "faults.log"):
+                disaster_faults.run_disasters(directory, seed, disasters, group_size)
+            print(directory, disasters, flush=True)
+        except audit.PromiseError as error:
+            violation_count += 1
+            print(directory, disasters, error, sep="\n  ", flush=True)
+    print(f"{run_count} runs, {violation_count} violations")
     raise typer.Exit(1 if violation_count else 0)
 
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 from refbank.testing.faults import (
     channel_faults,
     combined_faults,
+    disaster_faults,
     disk_faults,
     divided_merge_faults,
     identity_faults,
@@ -177,6 +178,7 @@ def list_faults(options: RunOptions) -> dict[str, Fault]:
     faults = {fault.__name__: fault for group, is_usable in groups if is_usable for fault in group}
     faults |= replica_faults.list_faults_under_line(faults)
     faults |= channel_faults.list_faults_under_stable(faults) if is_current else {}
+    faults |= disaster_faults.list_disaster_faults() if is_current and has_etcd else {}
     faults |= slow_faults.list_slow_faults(options)
     for failpoint in list_failpoints():
         is_new = failpoint.is_in_packing or failpoint.is_in_follower

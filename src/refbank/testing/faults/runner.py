@@ -55,7 +55,7 @@ def insert_upgrade(fault_names: Sequence[str]) -> list[str]:
 
 
 @contextlib.contextmanager
-def _log_to_file(path: Path) -> Iterator[None]:
+def log_to_file(path: Path) -> Iterator[None]:
     package_logger, handler = logging.getLogger(__package__), logging.FileHandler(path)
     handler.setFormatter(logging.Formatter("%(asctime)s %(message)s"))
     package_logger.setLevel(logging.INFO)
@@ -98,7 +98,7 @@ def run_faults(directory: Path, options: RunOptions, fault_names: Sequence[str])
         fault_names = insert_upgrade(fault_names)
     options = dataclasses.replace(options, delays_syncs=any(map(needs_sync_delay, fault_names)))
     directory.mkdir(parents=True)
-    with _log_to_file(directory / "faults.log"), FaultTestbed(directory, options) as testbed:
+    with log_to_file(directory / "faults.log"), FaultTestbed(directory, options) as testbed:
         try:
             with (
                 availability.start_probes(testbed)

@@ -8,15 +8,12 @@ which the ledger holds, so a record of another blob or another offset fails too.
 
 from __future__ import annotations
 
-import contextlib
-
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
 from refbank.banks.origins import encode_trailer, split_trailer
-from refbank.banks.segments import decode_segment, decode_segment_header, encode_segment
-from refbank.errors import InvalidInputError
+from refbank.banks.segments import decode_segment, encode_segment
 from refbank.protocol.origins import Origins
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import MAX_DIMENSION, VectorIds, Vectors, compute_vectors_digest
@@ -74,13 +71,6 @@ def encode_contribution(
 
 def write_contribution(blobs: BlobStore, vectors: Vectors, origins: Origins | None = None) -> str:
     return blobs.write(encode_contribution(vectors, compute_vectors_digest(vectors), origins))
-
-
-def may_hold_uploads(blobs: BlobStore, digest: str) -> bool:
-    """Return whether the stored blob is a contribution or a pack."""
-    with contextlib.suppress(InvalidInputError):  # It is no segment, or has a longer header.
-        return decode_segment_header(blobs.read_range(digest, 0, 1024))[0] == CONTRIBUTION_KIND
-    return digest in blobs.packs.read_index().names
 
 
 def read_contribution(blobs: BlobStore, digest: str) -> Vectors:

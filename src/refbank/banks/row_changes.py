@@ -16,7 +16,7 @@ from refbank.protocol.manifests import Manifest
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import VectorIds
 
-_KIND = "row-changes"
+ROW_CHANGES_KIND = "row-changes"
 _RECORD_COST = 512  # reading a record takes about as long as replaying this many IDs
 
 
@@ -35,7 +35,7 @@ def subtract_ids(ids: VectorIds, excluded_ids: VectorIds) -> VectorIds:
 
 def read_row_changes(blobs: BlobStore, digest: str) -> Arrays:
     """Return ascending `added` and `removed`, `replay_cost` and, in a snapshot, `rows`."""
-    return read_segment(blobs, digest, _KIND)
+    return read_segment(blobs, digest, ROW_CHANGES_KIND)
 
 
 def write_row_changes(
@@ -51,7 +51,7 @@ def write_row_changes(
     snapshot = {"rows": row_ids} if cost > 2 * len(row_ids) + 16 * _RECORD_COST else {}
     replay_cost = np.array(0 if snapshot else cost)
     return write_segment(
-        blobs, _KIND, added=added, removed=removed, replay_cost=replay_cost, **snapshot
+        blobs, ROW_CHANGES_KIND, added=added, removed=removed, replay_cost=replay_cost, **snapshot
     )
 
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+import re
 import struct
 from collections.abc import Mapping
 from typing import Annotated, Any, NamedTuple
@@ -59,6 +60,12 @@ class ArrayExtent(NamedTuple):
     shape: tuple[int, ...]
     start: int
     stop: int
+
+
+def read_segment_kind(prefix: bytes) -> str | None:
+    """Return None unless a segment begins with `prefix`, which need not hold its whole header."""
+    match = re.match(rb'\{"kind":"([a-z-]+)"', prefix[_PREFIX.size :])
+    return match[1].decode() if match and prefix.startswith(_MAGIC) else None
 
 
 def decode_segment_header(prefix: bytes | memoryview) -> tuple[str, dict[str, ArrayExtent], int]:

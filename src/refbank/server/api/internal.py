@@ -10,8 +10,8 @@ from typing import cast
 import msgspec
 from aiohttp import web
 
-from refbank.banks.contributions import may_hold_uploads
 from refbank.banks.packing import summarize_packs
+from refbank.banks.replica_blobs import is_replica_blob
 from refbank.errors import AuthenticationError, InvalidInputError, NotFoundError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.limits import validate_digest
@@ -190,10 +190,10 @@ class InternalApi:
             raise NotFoundError(f"blob {digest} is not on this node")
         # A scoring-only relay fetches with its own credential, so it never has an upload.
         if request[CREDENTIAL_KEY].role == "scorer" and not self._node.peers.member.is_scoring_only:
-            check = archive.fetcher.read_locally(may_hold_uploads, archive.store.blobs, digest)
-            if await self._node.disk.watch_request(check):
+            check = archive.fetcher.read_locally(is_replica_blob, archive.store.blobs, digest)
+            if not await self._node.disk.watch_request(check):
                 raise AuthenticationError(
-                    f"role='scorer' may not read the uploads in blob {digest}"
+                    f"role='scorer' may not read blob {digest}, which no replica needs"
                 )
         if has_range:  # A plant's node asks.
             return await self._node.blob_sender.send_blob(request, archive, validate_digest(digest))

@@ -70,7 +70,8 @@ class Plant:
         services.workers.run_function = run_function
         return services
 
-    async def _score_bank(self, _, query, patches, excluded_ids, options):
+    async def _score_bank(self, _, query, patches, excluded_ids, options, *, is_storage_only):
+        assert is_storage_only
         manifest, store = await self.archive.find_manifest(query.version), self.archive.store
         ids = read_row_ids(store, manifest)
         if query.without_removed_rows and self.knows_removals:

@@ -76,10 +76,13 @@ class VersionScorer:
 
         async def request_scores() -> ScoreResult:
             try:
-                return await self._scoring.score_bank(part_type, query, patches, None, _OPTIONS)
+                # With false distances, a scoring-only node could have any version promoted.
+                return await self._scoring.score_bank(
+                    part_type, query, patches, None, _OPTIONS, is_storage_only=True
+                )
             except OverloadedError:
                 raise
-            except UnavailableError:  # No replica holds that version.
+            except UnavailableError:  # No storage node's replica holds that version.
                 pass
             return await self._scoring.score_old_version(part_type, query, patches, None, _OPTIONS)
 

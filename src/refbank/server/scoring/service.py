@@ -11,6 +11,7 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import Future, InvalidStateError
 
+import msgspec
 from blake3 import blake3
 
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
@@ -56,11 +57,12 @@ def check_query(part_type: PartType, query: ScoreQuery) -> None:
 class _LocalRoutes:
     """A gateway's RouteSource: its own view of the cluster, which is always current."""
 
-    def __init__(self, service: ScoringService, name: str) -> None:
-        self._service, self._name = service, name
+    def __init__(self, service: ScoringService, name: str, is_storage_only: bool) -> None:
+        self._service, self._name, self._is_storage_only = service, name, is_storage_only
 
     def get_route(self) -> Route:
-        return self._service.placement.create_route(self._name)
+        route = self._service.placement.create_route(self._name)
+        return self._service.omit_scoring_only_nodes(route) if self._is_storage_only else route
 
     def request_refresh(self) -> None:
         """Heartbeats keep the view current."""
@@ -103,7 +105,7 @@ class ScoringService:
         self.dispatchers = Dispatchers(workers.thread_count, workers.record_inflow)
         self.statistics = ScoringStatistics()
         self._health = NodeHealth(transport)
-        self._fan_outs: dict[str, FanOut] = {}
+        self._fan_outs: dict[tuple[str, bool], FanOut] = {}  # by part type and `is_storage_only`
 
     def start(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -128,6 +130,12 @@ class ScoringService:
             if name not in catalog.heads:
                 raise NotFoundError(f"part_type={name!r} has an empty bank: no version yet")
         return self.placement.create_route(name)
+
+    def omit_scoring_only_nodes(self, route: Route) -> Route:
+        members = self._coordinator.catalog.list_members()
+        urls = {member.url for member in members if not member.is_scoring_only}
+        replicas = tuple(replica for replica in route.replicas if replica.url in urls)
+        return msgspec.structs.replace(route, replicas=replicas)
 
     async def read_version_file(
         self, name: str, version: int, file_name: str, layout_digest: str | None = None
@@ -263,7 +271,7 @@ class ScoringService:
         return outcome
 
     async def _select_scorer(
-        self, part_type: PartType, query: ScoreQuery
+        self, part_type: PartType, query: ScoreQuery, is_storage_only: bool
     ) -> BankScorer[Awaitable[ScoreResult]]:
         """Search here if all shards are loaded, and otherwise on the replicas."""
         name, shards = part_type.name, range(part_type.shard_count)
@@ -279,11 +287,11 @@ class ScoringService:
                 return _LoadedBankScorer(self, part_type)
             replica.request_named_version(query, shards)
         await self.find_route(name)
-        if name not in self._fan_outs:
+        if (key := (name, is_storage_only)) not in self._fan_outs:
             site = self._coordinator.peers.member.site
-            routes = _LocalRoutes(self, name)
-            self._fan_outs[name] = FanOut(self._transport, self._health, routes, site)
-        return self._fan_outs[name]
+            routes = _LocalRoutes(self, name, is_storage_only)
+            self._fan_outs[key] = FanOut(self._transport, self._health, routes, site)
+        return self._fan_outs[key]
 
     async def score_bank(
         self,
@@ -292,9 +300,11 @@ class ScoringService:
         patches: Vectors,
         excluded_ids: VectorIds | None,
         options: CallOptions,
+        *,
+        is_storage_only: bool = False,
     ) -> ScoreResult:
-        """Search every shard of one version."""
-        scorer = await self._select_scorer(part_type, query)
+        """Search every shard of one version. `is_storage_only` omits the scoring-only nodes."""
+        scorer = await self._select_scorer(part_type, query, is_storage_only)
         guard = self._get_guard_state(part_type)
         try:
             async with asyncio.timeout(_GATEWAY_TIMEOUT_SECONDS):

@@ -17,7 +17,12 @@ from aiohttp import test_utils, web
 from refbank import AsyncClient, Client, errors
 from refbank.deployment.topology import NodeSpec
 from refbank.protocol.call_options import CallOptions
-from refbank.protocol.credentials import create_credential, derive_scoring_token, issue_credential
+from refbank.protocol.credentials import (
+    create_credential,
+    derive_scoring_token,
+    is_station_scoring_call,
+    issue_credential,
+)
 from refbank.protocol.heads import HeadStatement, sign_head
 from refbank.protocol.identity import (
     CLUSTER_HEADER,
@@ -211,7 +216,8 @@ async def test_replica_outside_the_endpoints_gets_only_a_scoring_token(
     url = shared_cluster.endpoints[0]
     await send_request(url, headers, "GET", "/v1/part-types/published/replica/head")
     for endpoint in endpoints:
-        if "/replica/" not in endpoint.path and endpoint.path != "/v1/shard-scores":
+        is_read = is_station_scoring_call(endpoint.method, endpoint.path)
+        if "/replica/" not in endpoint.path and endpoint.path != "/v1/shard-scores" and not is_read:
             with pytest.raises(errors.AuthenticationError, match="lacks its last part"):
                 await send_request(url, headers, endpoint.method, endpoint.path)
     admin_config = shared_cluster.client_config_path.read_text()

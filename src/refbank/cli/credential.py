@@ -129,7 +129,7 @@ def create_credential(
             site=site,
             reason=reason,
         )
-        # An endpoint receives the whole token, and a scoring-only node must not get an admin's.
+        # A client of release 0.6.0 would send a scoring-only endpoint a reviewer's whole token.
         scoring_urls = [] if role in ("admin", "reviewer") else list_scoring_urls(members, site)
         listed = [m for m in members if m.url in scoring_urls or not m.is_scoring_only]
         site_urls = [member.url for member in listed if member.site == site]

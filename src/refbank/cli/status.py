@@ -125,3 +125,13 @@ def print_status(
             },
             stations,
         )
+    if exposed := [(n, *item) for n in status.nodes for item in n.exposed_credentials.items()]:
+        print("\nScoring-only nodes have received these tokens, which can write; reissue them.")
+        print_records(
+            {
+                "Holder": lambda item: item[2],
+                "Credential ID": lambda item: item[1],
+                "Received by": lambda item: item[0].member.node_id,
+            },
+            exposed,
+        )

@@ -102,8 +102,13 @@ class ClusterDirectory:
         check_format_version(header.format_version, CLUSTER_FORMAT_VERSION, str(path))
         return read_config_file(path, ClusterDescription)
 
-    def create_cluster(self, members: Sequence[Member], metadata: MetadataKind) -> None:
-        """Write a new cluster's keys, bundles and client configuration; overwrite nothing."""
+    def create_cluster(
+        self, members: Sequence[Member], metadata: MetadataKind, *, trusts_any_url: bool = False
+    ) -> None:
+        """Write a new cluster's keys, bundles and client configuration; overwrite nothing.
+
+        With `trusts_any_url`, clients send the administrator's whole token to every endpoint.
+        """
         check_members(members)
         # It becomes cluster.toml last. Until then, all other entries are from an interrupted call.
         draft_path = self.path / "cluster.toml.incomplete"
@@ -117,7 +122,7 @@ class ClusterDirectory:
         write_file_atomically(draft_path, b"")
         authority = create_authority()
         self.keys.create_secret()
-        admin_token = self.keys.issue_admin_token()
+        admin_token = self.keys.issue_admin_token(() if trusts_any_url else members)
         write_file_atomically(self._authority_key_path, authority.private_key)
         write_file_atomically(self.ca_certificate_path, authority.certificate)
         description = ClusterDescription(
@@ -224,7 +229,8 @@ class ClusterDirectory:
             self._update_client_config()
 
     def renew_admin_token(self) -> None:
-        self._update_client_config(token=self.keys.issue_admin_token())
+        token = self.keys.issue_admin_token(self.read_description().members)
+        self._update_client_config(token=token)
 
     def rewrite_secret_files(self) -> None:
         """Bring the secret file in each member's bundle up to date with `keys`."""

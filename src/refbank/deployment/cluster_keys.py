@@ -80,11 +80,12 @@ class ClusterKeys:
             )
         )
 
-    def issue_admin_token(self) -> str:
+    def issue_admin_token(self, members: Sequence[Member]) -> str:
         """Record the credential too: a node with a secret file from after this call lists it."""
         credential, stored = credentials.create_credential("admin", "admin"), self._read_secrets()
         self._write_secrets(msgspec.structs.replace(stored, first_administrator=credential))
-        return credentials.sign_token(self.read_signing_key(), credential)
+        urls = credentials.list_storage_urls(members)
+        return credentials.sign_token(self.read_signing_key(), credential, storage_urls=urls)
 
     def begin_rotation(self, issued: Sequence[Credential]) -> None:
         """Create the new secret, and record the tokens of `issued` that stay valid."""

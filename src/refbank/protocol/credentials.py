@@ -220,7 +220,7 @@ def read_token_claims(token: str) -> Claims | None:
 
 
 def is_station_scoring_call(method: str, path: str) -> bool:
-    """Return whether a station's scoring token permits the call, besides frames and replication.
+    """Return whether a scoring token permits the call, besides frames and replication.
 
     A scoring-only node answers these without a storage node. `path` may be a template.
     """

@@ -202,6 +202,9 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     resident_bytes: int
     can_write: bool = True  # False while writes to its data disk fail or stall
     release: str | None = None  # None if it sent no report
+    # Subjects by credential ID: unrevoked tokens that can write, and that this scoring-only node
+    # has received since its start.
+    exposed_credentials: dict[str, str] = {}
 
 
 class OpenStation(msgspec.Struct, frozen=True, kw_only=True):

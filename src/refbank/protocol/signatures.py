@@ -21,6 +21,7 @@ Purpose = Literal[
     "removals",
     "removed-rows",
     "scoring-urls",
+    "storage-urls",
     "holders",
     "successor-key",
 ]

@@ -51,6 +51,12 @@ class Caller:
     audience: Audience | None = None  # of a node's token
     is_scoring_token: bool = False
 
+    @property
+    def can_write(self) -> bool:
+        """Whether the receiver could repeat the token elsewhere to change stored data."""
+        is_writer = self.credential.role in ("station", "reviewer", "admin")
+        return is_writer and not self.is_scoring_token
+
 
 def derive_upgraded_cluster_id(cluster_secret: str) -> str:
     return blake3(f"cluster-id/{cluster_secret}".encode()).hexdigest(8)

@@ -67,6 +67,7 @@ class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     stations: dict[str, list[OpenStation]] = {}  # by part type
     merges: dict[str, MergeProgress] = {}  # likewise
     release: str | None = "0.5.0"  # That one omits it, and earlier ones count as down.
+    exposed_credentials: dict[str, str] = {}  # as in NodeStatus
 
 
 def measure_processes() -> tuple[float, int]:
@@ -120,6 +121,7 @@ class Reporter:
         self, coordinator: Coordinator, scoring: ScoringService, station_reports: StationReports
     ) -> None:
         self._station_reports = station_reports
+        self.exposed_credentials: dict[str, str] = {}  # of this node; as in NodeStatus
         self.list_merges: Callable[[], dict[str, MergeProgress]] = dict  # of this node
         self._coordinator, self._scoring = coordinator, scoring
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
@@ -150,6 +152,7 @@ class Reporter:
             stations=self._station_reports.list_open_stations() if with_stations else {},
             merges=self.list_merges(),
             release=RELEASE,
+            exposed_credentials=self.exposed_credentials,
         )
 
     async def _gather_reports(
@@ -206,6 +209,11 @@ class Reporter:
                     resident_bytes=report.resident_bytes,
                     can_write=state is None or state.can_write,
                     release=report.release,
+                    exposed_credentials={
+                        credential_id: subject
+                        for credential_id, subject in report.exposed_credentials.items()
+                        if credential_id not in self._catalog.revoked_ids
+                    },
                 )
             )
         loaded_shards: defaultdict[str, list[int]] = defaultdict(list)

@@ -96,7 +96,8 @@ class LocalCluster:
                 tls=tls,
                 choose_port=self._ports.choose_port,
             )
-            self.directory.create_cluster(members, metadata)
+            # A test addresses any node, proxy or mock with `admin_token`.
+            self.directory.create_cluster(members, metadata, trusts_any_url=True)
         description = self.directory.read_description()
         self.metadata = description.metadata
         self.client_config_path = self.directory.client_config_path

@@ -91,7 +91,9 @@ class AdministrationApi:
         catalog, nonce = self._node.catalog, parse_parameters(request.query, ScoringUrlQuery).nonce
         members = (*catalog.list_members(), *catalog.removed_members)
         urls = [member.url for member in members if member.is_scoring_only]
-        return create_json_response(sign_scoring_urls(self._node.keyring.private_keys, nonce, urls))
+        storage_urls = [member.url for member in catalog.list_members() if member.group is not None]
+        signed = sign_scoring_urls(self._node.keyring.private_keys, nonce, urls, storage_urls)
+        return create_json_response(signed)
 
     async def list_credentials(self, _: web.Request) -> web.Response:
         credentials = await administration.list_credentials(

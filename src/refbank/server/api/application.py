@@ -8,7 +8,7 @@ import random
 import time
 from typing import cast
 
-from aiohttp import web
+from aiohttp import hdrs, web
 
 from refbank.errors import (
     AuthenticationError,
@@ -32,7 +32,13 @@ from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.calibrations import CalibrationApi
 from refbank.server.api.channels import ChannelApi
 from refbank.server.api.connections import Connection
-from refbank.server.api.console import adapt_refusal, check_browser_change, read_token
+from refbank.server.api.console import (
+    PAGE_FILES,
+    adapt_refusal,
+    check_browser_change,
+    create_no_console_page,
+    read_token,
+)
 from refbank.server.api.contributions import ContributionApi
 from refbank.server.api.copy_waits import CopyWaitApi
 from refbank.server.api.enrollments import EnrollmentApi
@@ -96,6 +102,8 @@ def _authenticate_request(node: Node, request: web.Request) -> Caller:
     caller = node.keyring.authenticate_caller(read_token(request), request.headers, own_urls)
     credential = caller.credential
     node.check_revocation(credential)
+    if node.peers.member.is_scoring_only and caller.can_write:
+        node.reporter.exposed_credentials[credential.credential_id] = credential.subject
     connection = cast(Connection, request.protocol)
     connection.set_credential(credential)
     if request.match_info.get("credential_id") == credential.credential_id:
@@ -144,6 +152,10 @@ def _create_handler(
     node: Node, endpoint: Endpoint, budget: MemoryBudget, turns: RequestTurns | None
 ) -> Handler:
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
+        if endpoint.path in PAGE_FILES and node.peers.member.is_scoring_only:
+            with contextlib.suppress(RefbankError):
+                _authenticate_request(node, request)  # The status lists a token that was sent.
+            return create_no_console_page()
         check_browser_change(request, endpoint)
         caller = _authenticate_request(node, request)
         credential = caller.credential
@@ -288,6 +300,8 @@ def create_application(node: Node) -> web.Application:
         response.headers[CLUSTER_HEADER] = node.identity.format_header()
         if not node.peers.has_quorum():
             response.headers[NO_QUORUM_HEADER] = "1"
+        if response.status == AuthenticationError.http_status and node.peers.member.is_scoring_only:
+            response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"  # A browser then asks for no token.
 
     async def refuse_unknown_path(request: web.Request) -> web.StreamResponse:
         try:

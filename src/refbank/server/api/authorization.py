@@ -112,8 +112,8 @@ def may_send_report(caller: Caller) -> bool:
 
 def _permits_scoring_token(caller: Caller, endpoint: Endpoint) -> bool:
     path = endpoint.path
-    is_station_call = path in _STATION_PATHS or is_station_scoring_call(endpoint.method, path)
-    return path in _SCORING_PATHS or (is_station_call and caller.credential.role == "station")
+    is_read = path in _SCORING_PATHS or is_station_scoring_call(endpoint.method, path)
+    return is_read or (path in _STATION_PATHS and caller.credential.role == "station")
 
 
 def authorize_call(caller: Caller, endpoint: Endpoint, part_type: str | None) -> None:
@@ -149,7 +149,9 @@ def filter_status(status: ClusterStatus, credential: Credential) -> ClusterStatu
 
     nodes = tuple(
         msgspec.structs.replace(
-            node, loaded_shards={k: v for k, v in node.loaded_shards.items() if is_visible(k)}
+            node,
+            loaded_shards={k: v for k, v in node.loaded_shards.items() if is_visible(k)},
+            exposed_credentials={},
         )
         for node in status.nodes
     )

@@ -44,6 +44,15 @@ _REFUSAL_PAGE = """<!doctype html>
 administrator creates one with <code>refbank credential create NAME --role reviewer</code>.</p>
 <p><a href="/?sign-in">Sign in</a></p>
 """
+_NO_CONSOLE_PAGE = """<!doctype html>
+<html lang="en">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<meta name="color-scheme" content="light dark">
+<title>refbank</title>
+<h1>refbank</h1>
+<p role="alert">This scoring-only node has no console. Open it at a storage node, such as one of the
+<code>endpoints</code> in a reviewer's <code>client.toml</code>.</p>
+"""
 
 
 def _uses_basic_scheme(request: web.Request) -> bool:
@@ -88,6 +97,13 @@ async def _get_page_file(request: web.Request) -> web.Response:
     content_type = _CONTENT_TYPES[file.name.rpartition(".")[2]]
     text = file.read_text("utf-8")
     return web.Response(text=text, content_type=content_type, headers=_PAGE_HEADERS)
+
+
+def create_no_console_page() -> web.Response:
+    """A scoring-only node must not ask for a token, since it could misuse a reviewer's."""
+    return web.Response(
+        status=404, text=_NO_CONSOLE_PAGE, content_type="text/html", headers=_PAGE_HEADERS
+    )
 
 
 def list_page_endpoints() -> list[Endpoint]:

@@ -24,9 +24,11 @@ from refbank.server.cluster import keys
 from refbank.server.cluster.audit_records import Attribution, format_subject
 from refbank.server.cluster.catalog import (
     FEATURE_LEVEL_0_6,
+    FEATURE_LEVEL_0_7,
     Catalog,
 )
 from refbank.server.cluster.coordinator import Coordinator
+from refbank.server.cluster.features import FeatureLevel
 from refbank.server.cluster.pending_decisions import encode_pending_decision
 from refbank.server.keyring import Keyring, derive_scorer_credential
 from refbank.storage.metadata import Record
@@ -82,12 +84,15 @@ async def create_credential(
     )
     if credential.part_types:
         credential = await _bind_part_types(coordinator, credential)
-    members = coordinator.catalog.list_members() if request.role == "station" else []
-    # With storage URLs, a client asks for a list that a node of release 0.5.0 does not offer.
     is_upgraded = coordinator.catalog.feature_level >= FEATURE_LEVEL_0_6
-    storage_urls = credentials.list_storage_urls(members) if is_upgraded else []
+    members, is_station = coordinator.catalog.list_members(), request.role == "station"
+    # With storage URLs, a client asks for a list that release 0.6.0 gives only to stations.
+    level = max(coordinator.catalog.feature_level, FeatureLevel(coordinator).compute_common_level())
+    names_storage = is_station or (request.role != "reader" and level >= FEATURE_LEVEL_0_7)
     token = keyring.issue_token(
-        credential, credentials.list_scoring_urls(members, site), storage_urls
+        credential,
+        credentials.list_scoring_urls(members, site) if is_station else (),
+        credentials.list_storage_urls(members) if names_storage else (),
     )
     issued = IssuedCredential(credential=credential, token=token)
     key = keys.CREDENTIALS + issued.credential.credential_id

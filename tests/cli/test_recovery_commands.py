@@ -76,6 +76,9 @@ def test_an_unlisted_credential_is_revoked_after_a_recovery(cli):
             cluster.create_client(later.token).list_credentials()
         with pytest.raises(InvalidInputError, match="hexadecimal"):
             client.revoke_credential("bob")
+        command = "credential", "revoke", "9f3c07d1e25b68a4", "--config", cluster.client_config_path
+        result = cli.run_command(*command)
+        assert result.exit_code == 1 and "has no checksum" in result.error_output
 
 
 def test_a_returning_node_repeats_a_revocation_that_the_recovery_lost(cli):

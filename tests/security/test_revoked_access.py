@@ -19,6 +19,7 @@ from refbank.protocol.messages import Credential
 from refbank.protocol.node_health import NodeHealth
 from refbank.server.api.error_responses import create_error_response
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 
 @pytest.fixture
@@ -130,7 +131,10 @@ def test_a_mistyped_id_without_a_checksum_is_refused_if_the_correct_one_is_lost(
         validate_unlisted_id("0123456798abcdef", [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node has a record of its ID")
-def test_a_first_administrator_from_release_0_4_is_listed(admin_client, signing_key):
+def test_a_first_administrator_from_release_0_4_is_listed_once_it_is_used(
+    shared_cluster, admin_client, signing_key
+):
     credential = Credential(credential_id="5be0a7c41d9e3f62", role="admin", subject="admin")
-    assert read_claims(sign_token(signing_key, credential)) in admin_client.list_credentials()
+    with Client(shared_cluster.endpoints[:1], sign_token(signing_key, credential)) as client:
+        wait_until(lambda: client.get_status() and credential in admin_client.list_credentials())
+    assert admin_client.revoke_credential(credential.credential_id).subject == "admin"

@@ -24,7 +24,6 @@ from refbank.deployment.topology import (
     check_sqlite_hosts,
     create_members,
     get_host,
-    is_loopback_host,
     list_uniform_nodes,
     parse_address,
 )
@@ -33,6 +32,7 @@ from refbank.protocol.config_files import read_config_file
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, Catalog
 from refbank.server.config import read_node_config
 from refbank.server.network.certificates import NODE_LIFETIME
+from refbank.system.sockets import is_loopback_host
 
 DEFAULT_NODE_COUNT = 3
 

@@ -20,9 +20,14 @@ from refbank.cli.output import print_backup_state, print_json, print_records
 from refbank.client.enrollment import redeem_code
 from refbank.concurrency import run_coroutine
 from refbank.deployment.cluster_directory import write_config_file
-from refbank.errors import ConflictError, InvalidInputError
+from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import UNLISTED_SUBJECT, list_scoring_urls, read_claims
+from refbank.protocol.credentials import (
+    UNLISTED_SUBJECT,
+    has_checksum,
+    list_scoring_urls,
+    read_claims,
+)
 from refbank.protocol.enrollment import ClientBundle
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Credential, IssuedRole
@@ -188,11 +193,17 @@ def revoke_credential(
     """Revoke a credential for good.
 
     After a restore or a recovery, an unlisted ID is accepted too: the fourth
-    ~-separated field of the token.
+    ~-separated field of the token. If it has only 16 digits, nothing verifies
+    it, and the exit status is 1.
     """
     with open_client(config) as client:
         credential = client.revoke_credential(credential_id, reason=reason)
     print_backup_state([credential.is_backed_up])
+    if credential.subject == UNLISTED_SUBJECT and not has_checksum(credential_id):
+        raise NotFoundError(
+            f"credential_id={credential_id!r} is now revoked, but it has no checksum and no known "
+            "token has it; if it is mistyped, the intended token stays valid"
+        )
     if credential.subject == UNLISTED_SUBJECT:
         typer.echo(f"Note: credential_id={credential_id!r} was not listed; check the ID.", err=True)
     if as_json:

@@ -38,7 +38,6 @@ from refbank.deployment.topology import (
     check_sqlite_hosts,
     create_member,
     get_host,
-    is_loopback_host,
 )
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.config_files import ClientConfig, read_config_file
@@ -46,6 +45,7 @@ from refbank.protocol.layout_rules import check_member_names
 from refbank.protocol.limits import MAX_VOTER_COUNT
 from refbank.protocol.messages import Member
 from refbank.server.keyring import derive_scorer_credential
+from refbank.system.sockets import is_loopback_host
 
 # Before a removal, the remaining nodes fetch the blobs that they lack.
 _REMOVAL_TIMEOUT_SECONDS = 600.0

@@ -24,7 +24,6 @@ from refbank.deployment.cluster_directory import ClusterDirectory
 from refbank.deployment.member_changes import Addition
 from refbank.deployment.topology import (
     get_host,
-    is_loopback_host,
     parse_address,
 )
 from refbank.errors import ConflictError, InvalidInputError
@@ -34,6 +33,7 @@ from refbank.protocol.layout_rules import (
 )
 from refbank.protocol.messages import Member
 from refbank.server.config import read_node_config
+from refbank.system.sockets import is_loopback_host
 
 application = typer.Typer()
 

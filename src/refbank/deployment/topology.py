@@ -17,6 +17,7 @@ from refbank.protocol.layout_rules import check_new_cluster
 from refbank.protocol.limits import MAX_VOTER_COUNT, validate_name
 from refbank.protocol.messages import Member
 from refbank.server.config import ALL_INTERFACES, format_etcd_urls
+from refbank.system.sockets import is_loopback_host
 
 MetadataKind = Literal["sqlite", "etcd"]
 
@@ -82,11 +83,6 @@ def choose_listen_host(host: str) -> str:
     if host == "localhost":
         return "127.0.0.1"
     return host if _parse_ip_address(host) else ALL_INTERFACES
-
-
-def is_loopback_host(host: str) -> bool:
-    address = _parse_ip_address(choose_listen_host(host))
-    return address is not None and address.is_loopback
 
 
 def create_member(

@@ -103,8 +103,13 @@ def create_credential(
     )
 
 
+def has_checksum(credential_id: str) -> bool:
+    """Before release 0.5.0, IDs had 16 digits and no checksum."""
+    return len(credential_id) > 16
+
+
 def validate_unlisted_id(credential_id: str, listed: Collection[Credential]) -> str:
-    """Refuse a mistyped ID. Before release 0.5.0, IDs had 16 digits and no checksum."""
+    """Refuse an ID that its checksum or the list shows to be mistyped."""
     prefix = f"credential_id={credential_id!r:.80} is not listed"
     # An ID that was itself revoked as unlisted may be the mistyped one.
     listed_ids = [c.credential_id for c in listed if c.subject != UNLISTED_SUBJECT]
@@ -112,7 +117,7 @@ def validate_unlisted_id(credential_id: str, listed: Collection[Credential]) -> 
         raise NotFoundError(f"{prefix}; did you mean {similar_ids[0]!r}?")
     if not re.fullmatch("[0-9a-f]{16}([0-9a-f]{6})?", credential_id):
         raise InvalidInputError(f"{prefix}; expected 22 or 16 hexadecimal digits")
-    if len(credential_id) > 16 and credential_id != _append_checksum(credential_id[:16]):
+    if has_checksum(credential_id) and credential_id != _append_checksum(credential_id[:16]):
         raise NotFoundError(f"{prefix}, and its checksum is wrong; correct the ID")
     return credential_id
 

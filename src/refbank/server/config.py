@@ -14,6 +14,7 @@ from refbank.protocol.config_files import read_config_file
 from refbank.protocol.limits import validate_name
 from refbank.protocol.messages import Member
 from refbank.server.keyring import Keyring, NodeSecrets, read_node_secrets
+from refbank.system.sockets import is_loopback_host
 
 # `refbank cluster init` writes this empty file into each data directory. It is the only thing
 # that permits a node to create a new metadata cluster, and the node removes it once it has joined.
@@ -67,6 +68,14 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def read_keyring(self) -> Keyring:
         return Keyring(self.read_secrets(), self.node_id)
+
+    def check_listen_host(self) -> None:
+        if urlsplit(self.member.url).scheme == "http" and not is_loopback_host(self.listen_host):
+            raise InvalidInputError(
+                f"listen_host={self.listen_host!r} is not a loopback address, so tokens would "
+                f"travel unencrypted to url={self.member.url!r}; other machines need a cluster "
+                "with TLS (`refbank cluster init --tls`)"
+            )
 
     def check_files(self) -> None:
         """Refuse an incomplete bundle. A scoring-only node's secret file serves no other node."""

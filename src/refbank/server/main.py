@@ -124,6 +124,7 @@ def run_node(config_path: Path) -> None:
     """Run a node until SIGTERM or SIGINT."""
     config = read_node_config(config_path)
     config.check_files()
+    config.check_listen_host()
     configure_logging(config.node_id)
     _configure_process()
     with lock_directory(config.data_directory, "node"):

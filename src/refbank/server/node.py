@@ -47,6 +47,7 @@ from refbank.server.cluster.peers import (
     Peers,
 )
 from refbank.server.cluster.spares import Spare, SpareReadmission, wait_until_unassigned
+from refbank.server.cluster.unlisted_credentials import UnlistedCredentials
 from refbank.server.cluster.witness_wait import WAIT_STEP_SECONDS, WitnessWait
 from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
@@ -204,6 +205,7 @@ class Node:
             self.coordinator, self.archives, counter, config.data_directory
         )
         self.report_batches = ReportBatches(self.peers, self.station_reports, counter)
+        self.unlisted_credentials = UnlistedCredentials(self.coordinator)
         self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
         self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.host.list_problems)

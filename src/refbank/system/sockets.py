@@ -1,6 +1,7 @@
 """Socket options that a system or a build of Python may lack or deny."""
 
 import contextlib
+import ipaddress
 import socket
 import struct
 import sys
@@ -8,6 +9,13 @@ from typing import Any
 
 # Python omits a constant that the headers of its build machine lacked, as conda-forge's does.
 _LINUX_OPTIONS = {"SO_MAX_PACING_RATE": 47, "TCP_NOTSENT_LOWAT": 25, "TCP_USER_TIMEOUT": 18}
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def set_optional_option(connection: Any, name: str, value: int) -> None:

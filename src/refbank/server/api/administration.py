@@ -107,7 +107,7 @@ class AdministrationApi:
             await self._node.feature_level.require_level(FEATURE_LEVEL_0_6, "issue role='reviewer'")
         keyring, query = self._node.keyring, parse_parameters(request.query, CredentialQuery)
         if (caller := request[CREDENTIAL_KEY]) != keyring.first_administrator:
-            await administration.record_administrator(self._coordinator, caller)
+            await administration.record_credential(self._coordinator, caller)
         issued = await administration.create_credential(
             self._coordinator,
             keyring,

@@ -102,6 +102,7 @@ def _authenticate_request(node: Node, request: web.Request) -> Caller:
     caller = node.keyring.authenticate_caller(read_token(request), request.headers, own_urls)
     credential = caller.credential
     node.check_revocation(credential)
+    node.unlisted_credentials.record_use(credential)
     if node.peers.member.is_scoring_only and caller.can_write:
         node.reporter.exposed_credentials[credential.credential_id] = credential.subject
     connection = cast(Connection, request.protocol)

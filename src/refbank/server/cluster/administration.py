@@ -179,8 +179,8 @@ async def list_credentials(
     return apply_revocations(listed, revoked_ids)
 
 
-async def record_administrator(coordinator: Coordinator, caller: Credential) -> None:
-    """List an administrator whose token was signed offline, so that others can revoke it."""
+async def record_credential(coordinator: Coordinator, caller: Credential) -> None:
+    """List a caller whose token was signed offline, or whose record a disaster has lost."""
     key = keys.CREDENTIALS + caller.credential_id
     puts = {key: msgspec.json.encode(caller), _format_subject_key(caller): b""}
     await coordinator.transact(conditions={key: 0}, puts=puts)

@@ -12,6 +12,7 @@ import socket
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from weakref import WeakValueDictionary
 
 from refbank.protocol.handshakes import NODE_PROTOCOL
 from refbank.server.network.streams import Stream
@@ -46,6 +47,8 @@ class HandshakeQueue:
         # Any caller can claim to be a node, so those have only a queue of their own.
         self._client_slots = asyncio.Semaphore(_MAX_STARTED_COUNT)
         self._node_slots = asyncio.Semaphore(_MAX_STARTED_COUNT)
+        # They bound one address's share of each queue, so that its flood delays mainly itself.
+        self._address_slots = WeakValueDictionary[tuple[bool, object], asyncio.Semaphore]()
 
     def close(self) -> None:
         self._executor.shutdown(wait=False)
@@ -59,7 +62,10 @@ class HandshakeQueue:
                 await _wait_until_readable(descriptor)
                 is_node = NODE_PROTOCOL.encode() in connection.recv(_HELLO_BYTES, socket.MSG_PEEK)
                 queued_at = time.monotonic()
-                async with self._node_slots if is_node else self._client_slots:
+                address_slots = self._address_slots.setdefault(
+                    (is_node, connection.getpeername()[:1]), asyncio.Semaphore(_MAX_STARTED_COUNT)
+                )
+                async with address_slots, self._node_slots if is_node else self._client_slots:
                     is_late = time.monotonic() - queued_at > _MAX_QUEUE_SECONDS
                     if is_late or _has_peer_closed(connection):  # It has found another node.
                         raise ConnectionAbortedError("the handshake has waited too long")

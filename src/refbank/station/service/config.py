@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import inspect
-import ipaddress
 import secrets
 import typing
 from pathlib import Path
@@ -17,6 +16,7 @@ from refbank.protocol.config_files import read_config_file
 from refbank.protocol.limits import validate_name
 from refbank.station.station import Station
 from refbank.system.files import create_directory, write_file_atomically
+from refbank.system.sockets import is_loopback_host
 
 DEFAULT_PORT = 7780
 MIN_TOKEN_LENGTH = 16
@@ -50,7 +50,7 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             )
         if (self.certificate is None) != (self.private_key is None):
             raise ValueError("certificate and private_key must be set together")
-        if self.certificate is None and not _is_loopback(self.listen_host):
+        if self.certificate is None and not is_loopback_host(self.listen_host):
             raise ValueError(
                 f"listen_host={self.listen_host!r} is not a loopback address, so the token would "
                 "cross the network unencrypted; set certificate and private_key"
@@ -74,13 +74,6 @@ class ServiceConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         options = {name: getattr(self, name) for name, _, _ in _STATION_OPTIONS}
         min_patch_count = self._get_min_patch_counts().get(part_type or self.part_type)
         return options | {"min_patch_count": min_patch_count}
-
-
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 def _list_station_options() -> list[tuple[str, Any, Any]]:

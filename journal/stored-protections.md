@@ -52,7 +52,11 @@ its list. Its random sequences missed a promotion that ignores removals, so that
 
 - A known defect between its station's threshold and cap is judged by the reported threshold, unless the bank
   shrinks. If a full bank's evictions raise that threshold above the defect, the station itself stops passing parts, and
-  the gate blocks later versions. Using the cap there would block every version of a full bank.
+  the gate blocks later versions. Using the cap there would block every version of a full bank. The cluster lacks the
+  calibration parts, so it cannot compute the new threshold.
 - A large retraction makes missed defects fail on `stable` until its repair, which protects them and can block that
-  repair. How often was not measured.
+  repair. How often was not measured. A threshold without the removed rows would end that, but also leave a real defect
+  unprotected whenever its upload held a good variant too. So it stays.
+- The search for an earlier passing version doubles its step, so it can miss one between two blocked ones. Judging each
+  would load every old version of a long block. That costs only freshness.
 - The evaluation sets aside outlying scores only. A station also sets aside frames that look unlike the others.

@@ -1,16 +1,20 @@
 """A defect that has failed on `stable` stays protected until a person decides otherwise."""
 
 import asyncio
+import time
 from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
 import pytest
 
+from refbank.banks.export import read_row_ids, read_vectors
+from refbank.banks.merging import build_draft
 from refbank.errors import ConflictError, UnavailableError
 from refbank.protocol.channels import DefectName
 from refbank.protocol.evaluation import DefectThreshold, EvaluationQuery
 from refbank.protocol.records import StoredProtection
+from refbank.protocol.scores import ScoreResult
 from refbank.server.channels.store import read_snapshot, write_state
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
 from refbank.server.ingest.record_set import RecordSet
@@ -115,6 +119,53 @@ async def test_a_series_of_good_parts_is_one_change(plant, monkeypatch, is_evalu
     assert await plant.run_gate() == (stable if is_evaluated else head).version
     review = await plant.promotions.store_failures(plant.archive)
     assert review.unprotected_ids == (() if is_evaluated else ("faint",))
+
+
+@pytest.mark.parametrize("rows", [VARIANT + 1, create_points(3, axis=2), CRACK])
+async def test_a_version_within_a_series_of_good_parts_adds_and_ends_no_protection(
+    plant, monkeypatch, rows
+):
+    stable_version = await protect_crack(plant)
+    monkeypatch.setattr(protections, "_MAX_ADDITION_GAP_SECONDS", float("inf"))
+    await plant.remove_part("good-2")
+    await plant.add_part("faint", "defective", create_points(3, axis=2))
+    await add_good_parts(plant, 1)
+    await plant.publish_rows(rows)
+    await plant.run_gate()
+    await add_good_parts(plant, 4)
+    head = await plant.publish_rows(VARIANT)
+    assert await plant.run_gate() == (stable_version if rows is CRACK else head.version)
+
+
+@pytest.mark.parametrize("covered_id", [None, "crack", "dent", "approved"])
+async def test_an_empty_stable_protects_no_defect_that_was_missed_before(
+    plant, monkeypatch, covered_id
+):
+    def build_timed_draft(*arguments, **options):
+        return build_draft(*arguments[:7], time.time(), *arguments[8:], **options)
+
+    async def score_bank(part_type, query, patches, *arguments):
+        if query.without_removed_rows and query.version == 1:
+            count = len(patches)
+            return ScoreResult(1, "", np.full(count, np.inf), np.full(count, -1))
+        return await original(part_type, query, patches, *arguments)
+
+    monkeypatch.setattr("tests.server.gate_plant.build_draft", build_timed_draft)
+    original, plant.gate._scoring.score_bank = plant.gate._scoring.score_bank, score_bank
+    seed = await plant.submit_rows(np.concatenate([create_points(0), -CRACK]))
+    await plant.node.publish_version()
+    await add_good_parts(plant, 2)
+    await plant.add_part("crack", "defective", CRACK)
+    await plant.add_part("faint", "defective", create_points(1))
+    await plant.add_part("approved", "defective", -CRACK)
+    await plant.node.retract_contribution(seed)
+    empty = await plant.node.publish_version()
+    assert (await plant.run_gate(), empty.row_count) == (empty.version, 0)
+    await plant.add_part("dent", "defective", DENT)
+    rows = {None: VARIANT, "crack": CRACK, "dent": DENT, "approved": -CRACK}[covered_id]
+    rebuilt = await plant.publish_rows(np.concatenate([create_points(0.01), rows]))
+    assert await plant.run_gate() == (empty if covered_id else rebuilt).version
+    assert not covered_id or await list_blocked_ids(plant) == [covered_id]
 
 
 async def test_a_higher_threshold_of_its_station_ends_no_protection(plant):
@@ -269,3 +320,44 @@ async def test_changes_to_a_protection_are_audited(plant):
         ("ada", "added the defective evaluation part_id=crack"),
         ("admin", "the registration of defect_id=dent of station_id=line-1"),
     }
+
+
+@pytest.mark.xfail(strict=True, reason="a bank of the same size is judged by the old threshold")
+async def test_an_eviction_that_raises_a_stations_threshold_above_a_defect_is_blocked(plant):
+    await plant.publish_rows(np.concatenate([create_points(0), create_points(1, axis=9)]))
+    stable = await plant.resize_bank(2)
+    await plant.register_defect("crack", create_points((THRESHOLD + CAP) / 2))
+    good_parts = create_points(THRESHOLD, axis=9) * [[-1], [1.1]]
+    candidate = await plant.publish_rows(VARIANT)
+    rows = read_vectors(plant.archive.store, read_row_ids(plant.archive.store, candidate))
+    threshold = np.linalg.norm(good_parts[:, None] - rows, axis=2).min(1).max()
+    np.testing.assert_array_less([CAP, len(rows)], [threshold, 3])
+    assert await plant.run_gate() == stable.version
+
+
+@pytest.mark.xfail(strict=True, reason="the threshold counts removed rows, and the score does not")
+async def test_a_large_retraction_does_not_block_its_own_repair(plant):
+    await plant.submit_rows(create_points(0))
+    variant = await plant.submit_rows(VARIANT)
+    await plant.node.publish_version()
+    await plant.add_part("variant", "good", VARIANT + 0.25)
+    await plant.add_part("faint", "defective", VARIANT + 0.125)
+    await plant.node.retract_contribution(variant)
+    repaired = await plant.publish_rows(VARIANT + 0.01)
+    assert await plant.run_gate() == repaired.version
+
+
+@pytest.mark.xfail(strict=True, reason="the search doubles its step if no added row is the cause")
+async def test_stable_moves_to_a_passing_version_between_two_blocked_ones(plant):
+    await plant.submit_rows(create_points(0))
+    first, second = await plant.submit_rows(VARIANT), await plant.submit_rows(-VARIANT)
+    await plant.node.publish_version()
+    await plant.add_part("variants", "good", np.concatenate([VARIANT, -VARIANT]) + 0.25)
+    await plant.add_part("crack", "defective", CRACK)
+    await plant.node.retract_contribution(first)
+    await plant.node.publish_version()
+    passing = await plant.publish_rows(VARIANT + 0.5)
+    await plant.node.retract_contribution(second)
+    await plant.node.publish_version()
+    await plant.publish_rows(create_points(1, axis=10))
+    assert await plant.run_gate() == passing.version

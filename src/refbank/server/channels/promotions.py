@@ -96,7 +96,7 @@ class Promotions:
         self._catalog, self._archives, self._placement = catalog, archives, placement
         self._candidates, self._gate = candidates, gate
         self._preparations: dict[tuple[str, str], asyncio.Task[VersionPointer]] = {}
-        self._reviews = WeakKeyDictionary[Archive, SharedCall[StableReview]]()
+        self._reviews = WeakKeyDictionary[Archive, dict[bool, SharedCall[StableReview]]]()
         # The last head below which no version passes, after `stable` and `gate_revision`.
         self._searched_versions = WeakKeyDictionary[Archive, tuple[int, int, int]]()
 
@@ -128,12 +128,14 @@ class Promotions:
             ):
                 return
 
-    async def _store_failures(self, archive: Archive) -> StableReview:
+    async def _store_failures(self, archive: Archive, skips_series: bool) -> StableReview:
         snapshot = await read_snapshot(archive.coordinator, archive.name)
         while (stable := snapshot.state.stable) is not None and stable.version > 0:
             manifest = await archive.find_manifest(stable.version)
             first_version = decode_first_version(snapshot.result.records)
-            review = await self._gate.review_stable(archive, manifest, first_version)
+            review = await self._gate.review_stable(
+                archive, manifest, first_version, skips_series=skips_series
+            )
             # Only a promotion can have overridden these failures meanwhile.
             while snapshot.state.stable == stable:
                 if review.record is None or await write_state(
@@ -147,21 +149,22 @@ class Promotions:
                 snapshot = await read_snapshot(archive.coordinator, archive.name)
         return StableReview()
 
-    async def store_failures(self, archive: Archive) -> StableReview:
+    async def store_failures(self, archive: Archive, *, skips_series: bool = False) -> StableReview:
         """Protect the defects that fail on `stable` now.
 
         Call it before a change that could let them pass there, and before a result is shown.
+        Unless a person sees the result, `skips_series` ignores the threshold of a partly added set.
         """
-        call = functools.partial(self._store_failures, archive)
-        return await self._reviews.setdefault(archive, SharedCall()).run_call(call)
+        call = functools.partial(self._store_failures, archive, skips_series)
+        calls = self._reviews.setdefault(archive, {})
+        return await calls.setdefault(skips_series, SharedCall()).run_call(call)
 
     async def review_protections(self, name: str) -> StableReview | None:
         """Return None while good parts are being added."""
         archive = await self._archives.open_archive(name)
         await self.release_stable(archive)
-        if await self._gate.is_adding_good_parts(archive):
-            return None
-        return await self.store_failures(archive)
+        review = await self.store_failures(archive, skips_series=True)
+        return None if review.is_partial else review
 
     async def _find_blocking_defects(
         self, archive: Archive, snapshot: ChannelSnapshot, candidate: Manifest
@@ -284,7 +287,7 @@ class Promotions:
         )
         if (state := await self._apply_policy(archive, snapshot, snapshot.state)).stable is None:
             return await write(state)
-        await self.store_failures(archive)
+        await self.store_failures(archive, skips_series=True)
         if not (defects := await self._find_blocking_defects(archive, snapshot, candidate)):
             return await self._move_stable(archive, snapshot, candidate)
         state = msgspec.structs.replace(state, block=_create_block(state.block, defects))

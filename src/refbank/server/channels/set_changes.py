@@ -33,7 +33,7 @@ class SetChanges:
         self, archive: Archive, query: EvaluationPartQuery, patches: Vectors, author: str
     ) -> EvaluationPart:
         if query.label == "good" and not await self.gate.is_adding_good_parts(archive):
-            await self.promotions.store_failures(archive)
+            await self.promotions.store_failures(archive, skips_series=True)
         return await self.sets.add_part(archive, query, patches, author)
 
     async def remove_part(self, archive: Archive, query: PartRemovalQuery, author: str) -> None:

@@ -47,6 +47,7 @@ class StableReview:
     record: LedgerRecord | None = None  # that protects those which fail
     unprotected_ids: tuple[str, ...] = ()  # of evaluation parts that nobody has overridden
     has_threshold: bool = True  # False if the evaluation set has defects, but no good part
+    is_partial: bool = False  # True if the evaluation parts were skipped
 
 
 @dataclass(frozen=True)
@@ -57,6 +58,8 @@ class _Inputs:
     defective: list[tuple[StoredPart, str]]
     good: list[tuple[StoredPart, str]]
     protections: Protections
+    added_times: dict[str, float]  # of the defective parts, by blob
+    is_adding_good_parts: bool
 
     @property
     def good_blobs(self) -> list[str]:
@@ -126,11 +129,17 @@ class _Version:
     async def select_failing_parts(
         self, parts: Sequence[tuple[StoredPart, str]], good_blobs: Sequence[str]
     ) -> list[tuple[StoredPart, str]]:
-        """The threshold counts removed rows, since only the next version repairs their loss."""
+        """The threshold counts removed rows, since only the next version repairs their loss.
+
+        If every row is removed, all parts would fail. Then the scores count those rows too, except
+        for a part that was itself in the bank.
+        """
         if not parts or not good_blobs:
             return []
         threshold = await self.compute_threshold(good_blobs)
         scores = await self.score_without_removed_rows([blob for _, blob in parts])
+        if self.manifest.row_count > 0 and math.inf in scores.values():
+            scores = {b: s or math.inf for b, s in (await self.scorer.score_parts(scores)).items()}
         return [(part, blob) for part, blob in parts if scores[blob] > threshold]
 
 
@@ -210,6 +219,10 @@ class _Comparison:
         inputs, is_protected = self._inputs, self._inputs.protections.is_protected
         protected = [(part, blob) for part, blob in inputs.defective if is_protected(part)]
         others = [(part, blob) for part, blob in inputs.defective if not is_protected(part)]
+        stable = self._stable.manifest
+        if stable.row_count == 0 and stable.version > 0 and _can_store_protections(self._archive):
+            # Every part fails on an empty bank, but an earlier `stable` has missed the older ones.
+            others = [pair for pair in others if inputs.added_times[pair[1]] >= stable.created_at]
         if not inputs.good:
             return await self._check_without_threshold(protected, others)
         protected += await self._stable.select_failing_parts(others, inputs.good_blobs)
@@ -243,7 +256,14 @@ class PromotionGate:
         parts = select_parts(latest)
         defective = [(part, blob) for part, blob in parts if part.label == "defective"]
         good = [(part, blob) for part, blob in parts if part.label == "good" and defective]
-        return _Inputs(registered, defective, good, await asyncio.to_thread(Protections, latest))
+        is_adding = is_adding_good_parts(latest, time.time())
+        added_times = {
+            str(record.blob): record.created_at
+            for record in latest.values()
+            if isinstance(record.value, StoredPart) and record.value.label == "defective"
+        }
+        protections = await asyncio.to_thread(Protections, latest)
+        return _Inputs(registered, defective, good, protections, added_times, is_adding)
 
     async def has_registrations(self, archive: Archive) -> bool:
         return has_defects((await RecordSet(archive).read_latest()).values())
@@ -252,15 +272,20 @@ class PromotionGate:
         return is_adding_good_parts(await RecordSet(archive).read_latest(), time.time())
 
     async def review_stable(
-        self, archive: Archive, manifest: Manifest, first_version: int
+        self, archive: Archive, manifest: Manifest, first_version: int, *, skips_series: bool
     ) -> StableReview:
-        """Skip a part whose patches are lost, since its repair or removal must stay possible."""
+        """Skip a part whose patches are lost, since its repair or removal must stay possible.
+
+        With `skips_series`, judge no evaluation part while a series of good parts is being added.
+        """
         inputs, stable = (
             await self._read_inputs(archive),
             _Version(archive, self._scoring, manifest),
         )
         protections = inputs.protections
         parts = [pair for pair in inputs.defective if not protections.is_protected(pair[0])]
+        is_partial = skips_series and inputs.is_adding_good_parts
+        parts = [] if is_partial else parts
         overridden = [pair for pair in inputs.registered if protections.is_overridden(pair[0])]
         blobs = [blob for _, blob in (*parts, *overridden, *(inputs.good if parts else ()))]
         lost = set(await archive.fetch_record_blobs(blobs))
@@ -282,7 +307,7 @@ class PromotionGate:
             for part, blob in (parts if has_threshold else inputs.defective)
             if blob not in failing_blobs and not protections.is_overridden(part)
         )
-        return StableReview(record, unprotected_ids, has_threshold)
+        return StableReview(record, unprotected_ids, has_threshold, is_partial)
 
     async def add_override(
         self,

@@ -87,6 +87,7 @@ REFUSED_FILES = {
     "WhiteIsZero": encode_tiff(widen_samples(GRAY), 0),
     r"SampleFormat=\(2,\)": encode_tiff(GRAY, 1, tags={339: [2]}),
     "NewSubfileType=1": encode_tiff(GRAY, 1, tags={254: [1]}),
+    "PackBits and a Predictor": encode_tiff(GRAY, 1, tags={259: [32773], 317: [2]}),
     "SubIFDs": encode_tiff(GRAY, 1, tags={330: [8]}),
     "SamplesPerPixel=4": encode_tiff(PIXELS, 2, tags={338: [0]}),
     "alpha channel that varies": encode_image(PIXELS),
@@ -113,7 +114,9 @@ def test_a_constant_alpha_channel_is_ignored(alpha):
 @pytest.mark.parametrize("convert", [bytes, open_image])
 def test_the_preview_of_a_jpeg_file_is_ignored(convert):
     expected = read_image(encode_image(RGB, "JPEG"))
-    np.testing.assert_array_equal(read_image(convert(encode_mpo((12, 8)))), expected)
+    np.testing.assert_array_equal(read_image(convert(content := encode_mpo((12, 8)))), expected)
+    stripped = content[: content.rfind(b"\xff\xd8\xff")]
+    np.testing.assert_array_equal(read_image(convert(stripped)), expected)
 
 
 def test_an_opened_file_that_is_truncated_is_refused(monkeypatch):

@@ -20,6 +20,7 @@ _ALPHA_MODES = ("LA", "PA", "RGBA")
 _MODES = ("1", "L", "P", "RGB", "RGBX", "CMYK", "YCbCr", "HSV", *_ALPHA_MODES)
 _PNG_BIT_DEPTH_OFFSET = 24
 _MPO_ENTRIES_TAG = 0xB002
+_PACKBITS = 32773  # a value of Compression
 
 _RGB, _PALETTE, _YCBCR = 2, 3, 6
 # By PhotometricInterpretation: its name, its number of color samples, and their BitsPerSample.
@@ -61,6 +62,8 @@ def _find_tiff_fault(tags: Any) -> str | None:
             f"SamplesPerPixel={sample_count} with PhotometricInterpretation={space}; expected "
             f"{color_count}, and no further channel but alpha"
         )
+    if tags.get(Tag.Compression) == _PACKBITS and tags.get(Tag.Predictor, 1) != 1:
+        return "PackBits and a Predictor, which libtiff ignores; expected LZW or Deflate with it"
     if tags.get(Tag.Compression, 1) != 1:  # libtiff decodes it.
         return None
     if photometric == _YCBCR:
@@ -83,7 +86,10 @@ def _has_several_frames(image: Any, may_seek: bool) -> bool:
         if not entry["Attribute"]["MPType"].startswith("Large Thumbnail"):
             if not may_seek:
                 return True
-            image.seek(index)
+            try:
+                image.seek(index)
+            except ValueError:  # An editor has stripped the frame, and kept its entry.
+                continue
             if image.width * image.height >= width * height:
                 return True
     return False

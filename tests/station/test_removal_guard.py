@@ -36,6 +36,7 @@ from refbank.scoring.local_scorer import LocalScorer
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.remote.replicas import Replicas
 from refbank.scoring.remote.scorer import RemoteScorer
+from refbank.station.contributions.outbox import Outbox
 from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection import removal_tracker, scoring_paths
 from refbank.station.inspection.position_marker import write_position_marker
@@ -652,3 +653,56 @@ def test_a_station_records_the_removal_of_its_rows_before_any_version_does(line)
             wait_until(
                 lambda: record.receipt.digest in station._components._heads.retractions.digests
             )
+
+
+@contextlib.contextmanager
+def withdraw_unconfirmed(line, station, batch_id, monkeypatch):
+    """The cluster gets no withdrawal, as in an outage."""
+
+    def refuse_call(*_, **__):
+        raise UnavailableError("the test blocks this call")
+
+    with monkeypatch.context() as patch:
+        for name in ("withdraw_rows", "record_withdrawn_approval"):
+            patch.setattr(line.client, name, refuse_call)
+        with pytest.raises(UnavailableError):
+            station.withdraw_batch(batch_id)
+        yield
+
+
+@pytest.mark.parametrize("is_uploaded", [False, True])
+def test_a_pending_withdrawal_guards_no_background_of_other_batches(line, monkeypatch, is_uploaded):
+    background, defect = line.sample_patches(1, offset=-0.5), line.good_part + 0.001
+    defect[0, :2], defect[1] = (-0.3, 1.3), background
+    version = line.publish_vectors(background)
+    parts = [np.concatenate([line.sample_patches(19), background]) for _ in range(19)]
+    with line.open_station() as station:
+        wait_until(lambda: station.inspect_part(defect).version == version)
+        station.calibrate_threshold(parts, 0.05)
+        batch_id = station.add_approved_patches(defect)
+    if is_uploaded:  # by a later state of the disk
+        line.publish_vectors(defect[:1])
+    good_part = np.concatenate([line.good_part[1:], background])
+    with line.open_station() as station:
+        wait_until(lambda: not is_uploaded or station.inspect_part(defect).outcome == "pass")
+        with withdraw_unconfirmed(line, station, batch_id, monkeypatch):
+            assert station.inspect_part(good_part).outcome == "pass"
+            assert station.inspect_part(defect).outcome != "pass"
+
+
+@pytest.mark.parametrize("has_origins", [False, True])
+def test_a_pending_withdrawal_guards_an_evicted_batch(line, monkeypatch, has_origins):
+    with line.open_ready_station() as station:
+        defect, batch_id = publish_own_defect(line, station)
+        line.sync_station(station)
+        database = station._components.database
+        outbox, references = Outbox(database), station._components.reference_set
+        outbox.expire_vectors(float("inf"), 0)
+        with database.open_transaction():
+            for array_id in references.list_array_ids():
+                references._delete_segment(array_id)
+        if not has_origins:
+            outbox.expire_vectors(float("inf"), 0)
+        with withdraw_unconfirmed(line, station, batch_id, monkeypatch):
+            assert station.inspect_part(defect).reason.startswith(REFUSAL_PREFIX)
+            assert station.inspect_part(line.good_part).outcome == "pass"

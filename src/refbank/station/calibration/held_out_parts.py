@@ -50,6 +50,7 @@ _SAMPLE_PATCHES_PER_PART = 4
 _NEGLIGIBLE_EXCESS = 0.02
 _MAX_COPY_DISTANCE = 0.3  # between the patches of two images of one part, in median bank distances
 _MANIFEST_TIMEOUT_SECONDS = 5.0
+_MIN_COMMON_PART_COUNT = 3  # One or two parts may be images of a defect.
 
 logger = logging.getLogger(__name__)
 
@@ -133,6 +134,10 @@ class HeldOutParts:
 
     def count_parts_in_bank(self) -> int:
         return int(np.count_nonzero(np.minimum.reduceat(self._bounds, self._starts) == 0))
+
+    def find_common_patches(self, patches: Vectors) -> NDArray[np.bool_]:
+        """Return which `patches` several parts have exactly, such as a saturated background."""
+        return self._reader.find_common_rows(patches, _MIN_COMMON_PART_COUNT)
 
     def select_sample_indices(self) -> list[list[int]]:
         """Return the farthest patches of the highest-scoring parts; a short part repeats them."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import logging
 import secrets
 import zlib
@@ -138,6 +139,19 @@ class PartsReader:
                 if byte_count < row.nbytes or zlib.crc32(row.data) != self._checksums[index]:
                     raise OSError(f"row {index} of {self._path} is missing or corrupt")
         return rows
+
+    def find_common_rows(self, rows: Vectors, min_part_count: int) -> NDArray[np.bool_]:
+        """Return which of `rows` are bit for bit in `min_part_count` parts. It is thread-safe."""
+        checksums = np.array([zlib.crc32(row.tobytes()) for row in rows], np.uint32)
+        indices = np.flatnonzero(np.isin(self._checksums, checksums))
+        part_indices = np.cumsum(self._file.patch_counts).searchsorted(indices, "right")
+        is_common = np.zeros(len(rows), np.bool_)
+        for checksum in np.unique(self._checksums[indices]):
+            is_match = self._checksums[indices] == checksum
+            if len(np.unique(part_indices[is_match])) >= min_part_count:
+                with contextlib.suppress(OSError):  # The next calibration repairs the file.
+                    is_common |= (rows == self._read_verified_rows(indices[is_match][:1])).all(1)
+        return is_common
 
     def read_rows(self, indices: NDArray[np.intp]) -> Vectors:
         try:

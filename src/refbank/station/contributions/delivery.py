@@ -99,7 +99,7 @@ class Delivery:
         self._foreign.add_uploads(self.ledger, self._log.digests, own_digests, starts_sync)
         for entry in entries:  # The digest also identifies one whose acknowledgement was lost.
             if record := self.ledger.records.get(entry.digest):
-                self._store_receipt(entry, record.receipt, record.version)
+                self._store_receipt(entry, record.receipt, record.version, record.first_vector_id)
 
     def reconcile_ledger(self, reader: LedgerReader, head: Manifest | None) -> None:
         """Learn which entries are acknowledged, retracted or reviewed, and which are lost."""
@@ -131,8 +131,15 @@ class Delivery:
                 self._apply_review(self._outbox.read_entry(entry.entry_id), error)
         self.copy_search.mark_copies(wait_for_publication=True)
 
-    def _store_receipt(self, entry: OutboxEntry, receipt: Receipt, version: int | None) -> None:
-        if (entry.receipt, entry.version) == (receipt, version):
+    def _store_receipt(
+        self, entry: OutboxEntry, receipt: Receipt, version: int | None, first_id: int | None
+    ) -> None:
+        is_known = (entry.receipt, entry.version) == (receipt, version)
+        if is_known and entry.first_vector_id == first_id:
+            return
+        entry.first_vector_id = first_id
+        if is_known:  # Release 0.6.0 stored no `first_vector_id`.
+            self._outbox.write_entry(entry)
             return
         is_new = entry.receipt is None
         entry.receipt, entry.version, entry.is_cancelled = receipt, version, False
@@ -154,7 +161,7 @@ class Delivery:
             return
         with self._database.open_transaction():
             entry.acknowledged_at = entry.receipt.acknowledged_at if entry.receipt else None
-            entry.receipt = entry.version = entry.listed_at = None
+            entry.receipt = entry.version = entry.listed_at = entry.first_vector_id = None
             entry.withdrawn_batch_ids, entry.was_acknowledged = [], True
             self._outbox.write_entry(entry)
             if entry.array_id is None:
@@ -177,7 +184,7 @@ class Delivery:
             self._apply_review(entry, error)
         else:
             self.ledger.records[entry.digest] = record
-            self._store_receipt(entry, record.receipt, record.version)
+            self._store_receipt(entry, record.receipt, record.version, record.first_vector_id)
         return True
 
     def _apply_review(self, entry: OutboxEntry, error: ReviewError) -> None:
@@ -293,7 +300,7 @@ class Delivery:
             self._apply_review(entry, error)
             return
         trigger_failpoint("station-after-send")
-        self._store_receipt(entry, receipt, None)
+        self._store_receipt(entry, receipt, None, None)
         trigger_failpoint("station-after-receipt-write")
 
     def _send_remaining_rows(self, entry: OutboxEntry) -> None:

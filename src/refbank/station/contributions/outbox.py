@@ -59,6 +59,7 @@ class OutboxEntry(msgspec.Struct, kw_only=True):
     receipt: Receipt | None = None
     version: int | None = None  # first version that lists it
     listed_at: float | None = None  # when the station first saw it listed
+    first_vector_id: int | None = None  # of its rows, once a version lists it
     is_retracted: bool = False
     receipt_signature: str | None = None  # exempts a resend from screening
     acknowledged_at: float | None = None  # of a receipt that the cluster has lost
@@ -238,6 +239,9 @@ class Outbox:
         """Return the batch ID of each stored row. Releases up to 0.4.0 left 0 if quarantined."""
         origins = self.read_origins(entry)
         return np.where(origins < 0, ~origins, origins)
+
+    def count_rows(self, entry: OutboxEntry) -> int:
+        return entry.byte_count // (4 * (self._database.read_properties().dimension or 1))
 
     def read_all_vectors(self, entry: OutboxEntry) -> Vectors | None:
         """Return None if they are deleted or corrupt."""

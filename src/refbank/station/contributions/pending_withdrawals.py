@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -23,10 +24,12 @@ from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.identity import get_cluster_id
 from refbank.protocol.origins import Approval
 from refbank.protocol.withdrawals import RowSelection
+from refbank.station.calibration.held_out_parts import HeldOutParts
 from refbank.station.cluster_binding import ClusterBinding
 from refbank.station.contributions.ledger_reader import StationLedger
-from refbank.station.contributions.outbox import Outbox
+from refbank.station.contributions.outbox import Outbox, OutboxEntry
 from refbank.station.contributions.reference_set import ReferenceSet
+from refbank.station.contributions.row_origins import read_row_origins
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.state_files import read_state_file, write_state_file
 from refbank.system.conditions import InterruptibleCondition
@@ -45,6 +48,21 @@ class PendingWithdrawal(msgspec.Struct, frozen=True, kw_only=True):
     selections: tuple[RowSelection, ...]  # in the uploads that the cluster is known to have
     may_be_uploaded: bool
     after_version: int  # A later one applies it.
+
+
+class _BatchRows(NamedTuple):
+    """What the disk knows of a batch's rows in the bank."""
+
+    vector_ids: IdRanges  # in uploads whose vectors have expired
+    queued: list[Vectors]  # in the other uploads
+    patches: list[Vectors]  # all of the batch's, if any of them may be in an unknown upload
+
+    def select_vectors(self, parts: HeldOutParts | None) -> list[Vectors]:
+        """A patch that the calibration `parts` share is no defect, and its row is any batch's."""
+        patches = [
+            rows[~parts.find_common_patches(rows)] if parts else rows for rows in self.patches
+        ]
+        return [rows for rows in (*self.queued, *patches) if len(rows)]
 
 
 class PendingWithdrawals:
@@ -67,10 +85,7 @@ class PendingWithdrawals:
         self._set_guarded_ids, self._changed = set_guarded_ids, InterruptibleCondition()
         self._file_lock, self._is_closed = threading.Lock(), False  # No verdict waits for it.
         self._items = read_state_file(self._path, dict[int, PendingWithdrawal]) or {}
-        self._vectors = {
-            batch_id: self._read_vectors(batch_id) if item.may_be_uploaded else None
-            for batch_id, item in self._items.items()
-        }
+        self._rows = {batch_id: self._read_rows(item) for batch_id, item in self._items.items()}
         # Each batch's vector IDs, and the digests of the versions that were searched for them.
         self._found: dict[int, tuple[IdRanges, frozenset[str]]] = {}
         self._sent_ids: frozenset[int] = frozenset()
@@ -100,16 +115,30 @@ class PendingWithdrawals:
         with self._file_lock:
             self._is_closed = True
 
-    def _read_vectors(self, batch_id: int) -> Vectors | None:
-        """Return at least the batch's uploaded rows, as far as the disk still has them."""
-        outbox, arrays = self._outbox, []
+    def _read_vector_ids(self, entry: OutboxEntry, first_id: int, batch_id: int) -> IdRanges:
+        """Return those of the whole upload if only the cluster still knows the batch's rows."""
+        batch_ids = read_row_origins(self._reference_set, self._outbox, entry)[1]["batch_id"]
+        row_count = self._outbox.count_rows(entry)
+        if len(batch_ids) < row_count:
+            return IdRanges.from_ranges([first_id], [first_id + row_count])
+        return IdRanges.from_ids(first_id + np.flatnonzero(np.isin(batch_ids, [0, batch_id])))
+
+    def _read_rows(self, item: PendingWithdrawal) -> _BatchRows | None:
+        """Return at least the batch's uploaded rows, as far as the disk still knows them."""
+        if not item.may_be_uploaded:
+            return None
+        outbox, batch_id, vector_ids, queued = self._outbox, item.approval.batch_id, IdRanges(), []
         entries = [entry for entry in outbox.list_entries() if batch_id in entry.batch_ids]
+        is_complete = bool(entries)
         for entry in entries:
             if (vectors := outbox.read_all_vectors(entry)) is not None:
-                arrays.append(vectors[outbox.read_batch_ids(entry) == batch_id])
-        if not entries or len(arrays) < len(entries):
-            arrays += (patches for _, patches in self._reference_set.read_all_patches([batch_id]))
-        return np.concatenate(arrays) if sum(map(len, arrays)) else None
+                queued.append(vectors[outbox.read_batch_ids(entry) == batch_id])
+            elif entry.first_vector_id is not None:
+                vector_ids |= self._read_vector_ids(entry, entry.first_vector_id, batch_id)
+            else:
+                is_complete = False
+        segments = () if is_complete else self._reference_set.read_all_patches([batch_id])
+        return _BatchRows(vector_ids, queued, [patches for _, patches in segments])
 
     def _write_file(self) -> None:
         with self._file_lock, contextlib.suppress(OSError):  # The database has them too.
@@ -136,9 +165,9 @@ class PendingWithdrawals:
 
     def add_withdrawal(self, item: PendingWithdrawal) -> None:
         batch_id = item.approval.batch_id
-        vectors = self._read_vectors(batch_id) if item.may_be_uploaded else None
+        rows = self._read_rows(item)
         with self._changed:
-            self._vectors = self._vectors | {batch_id: vectors}
+            self._rows = self._rows | {batch_id: rows}
             self._items = self._items | {batch_id: item}
         self._write_file()
         self.start()
@@ -172,20 +201,29 @@ class PendingWithdrawals:
         self._set_guarded_ids(pending_ids, removed_ids)
 
     def guard_version(
-        self, bank: PartTypeClient, version: int, digest: str, options: CallOptions
+        self,
+        bank: PartTypeClient,
+        version: int,
+        digest: str,
+        parts: HeldOutParts | None,
+        options: CallOptions,
     ) -> None:
         """Give the guard the pending rows of a version. Raises UnavailableError.
 
-        Only the ledger has their IDs, so in an outage they are found by their values.
+        The station may not have seen their IDs, so in an outage it finds them by their values.
         """
-        for batch_id, vectors in self._vectors.items():
-            if vectors is None or digest in self._found.get(batch_id, (None, ()))[1]:
+        for batch_id, rows in self._rows.items():
+            if rows is None or digest in self._found.get(batch_id, (None, ()))[1]:
                 continue
-            result = bank.limit_timeout(options).score_patches(vectors, version=version)
+            found_ids = rows.vector_ids
+            if arrays := rows.select_vectors(parts):
+                vectors = np.concatenate(arrays)
+                result = bank.limit_timeout(options).score_patches(vectors, version=version)
+                found_ids |= IdRanges.from_ids(result.vector_ids[result.distances == 0])
             with self._changed:
                 if batch_id in self._items:
                     ranges, digests = self._found.get(batch_id, (IdRanges(), frozenset()))
-                    ranges |= IdRanges.from_ids(result.vector_ids[result.distances == 0])
+                    ranges |= found_ids
                     self._found[batch_id] = ranges, digests
                     self._update_guard(IdRanges())  # before another verdict can skip the search
                     self._found[batch_id] = ranges, digests | {digest}
@@ -242,7 +280,7 @@ class PendingWithdrawals:
             self._found.pop(batch_id, None)
             self._update_guard(removed_ids)
             self._items = {key: item for key, item in self._items.items() if key != batch_id}
-            self._vectors = {key: item for key, item in self._vectors.items() if key != batch_id}
+            self._rows = {key: rows for key, rows in self._rows.items() if key != batch_id}
             self._sent_ids -= {batch_id}
             self._due_times.pop(batch_id, None)
         self._write_file()

@@ -108,7 +108,9 @@ class Inspector:
         if reason := removals.describe_missing_list(version, wait_seconds, position):
             return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)
         try:
-            self.withdrawals.guard_version(bank, version, result.digest, options)
+            self.withdrawals.guard_version(
+                bank, version, result.digest, self.calibrator.parts, options
+            )
         except UnavailableError as error:
             reason = f"cannot find the rows that this station has withdrawn: {error}"
             return dataclasses.replace(verdict, outcome="not_inspected", reason=reason)

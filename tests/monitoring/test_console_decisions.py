@@ -19,7 +19,6 @@ from refbank.protocol.verdicts import COUNTER_COUNT, HOUR_SECONDS, Tally, TallyB
 from refbank.testing.waiting import wait_until
 
 MARKUP = '<img src=x onerror="alert(1)"> & "Größe"'
-SCORING_NODE = 3
 NUMBERS = itertools.count(1)
 
 
@@ -77,7 +76,7 @@ def test_a_held_upload_is_inspected_approved_and_retracted(
     requested_urls = []
     page.on("request", lambda request: requested_urls.append(request.url))
 
-    console.sign_in(shared_cluster, index=SCORING_NODE, role="reviewer", part_types=[bank.name])
+    console.sign_in(shared_cluster, role="reviewer", part_types=[bank.name])
     console.find_problems("uploads_held").get_by_role("link").click()
     expect(console.find_cells("held uploads", "Station")).to_have_text(["p07-s03"])
     expect(console.find_cells("held uploads", "Why")).to_contain_text(["unlike the accepted rows"])

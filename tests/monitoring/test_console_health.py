@@ -64,7 +64,7 @@ def replace_status(page, cluster, **fields):
 
 
 def test_a_healthy_cluster_is_shown_and_text_stays_text(console, page, cluster):
-    console.sign_in(cluster, index=SCORING_NODE)
+    console.sign_in(cluster)
     expect(page.locator("#summary")).to_have_text("No problems")
     console.click_link("4 of 4")
     expect(console.find_cells("nodes", "State")).to_have_text(["up"] * 4)

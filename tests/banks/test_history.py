@@ -90,8 +90,8 @@ def test_a_corrupt_ledger_chunk_is_an_error_and_not_a_missed_duplicate(publisher
 
 
 def test_a_ledger_chunk_of_an_unknown_format_is_refused(publisher, contributions):
-    digest = publisher.store.blobs.write([b'{"format_version": 5}'])
-    with pytest.raises(InvalidInputError, match="format_version=5"):
+    digest = publisher.store.blobs.write([b'{"format_version": 6}'])
+    with pytest.raises(InvalidInputError, match="format_version=6"):
         publisher.store.read_ledger_chunk(msgspec.structs.replace(publisher.head, ledger=digest))
 
 

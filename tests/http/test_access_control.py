@@ -24,6 +24,8 @@ STATION_CHANGES = {
         "upload-pieces",
         "scores",
         "head-checks",
+        "holders/{station_id}",
+        "key-endorsements",
         "removal-checks",
         "withdrawals",
         "contributions/{contribution_id}/retraction",
@@ -44,8 +46,10 @@ VERDICT_QUERIES = {f"{PART_TYPE}/verdict-queries", f"{PART_TYPE}/verdict-queries
 REVIEWER_CHANGES = {
     f"{PART_TYPE}/{name}"
     for name in (
+        "copy-waivers",
         "promotion-policy",
         "promotions",
+        "retracted-selections",
         "reverts",
         "retractions",
         "evaluation-parts",

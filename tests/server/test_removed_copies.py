@@ -243,6 +243,29 @@ def test_no_part_passes_on_a_listed_copy_until_it_is_kept(bank, tmp_path, scorin
         wait_until(lambda: inspect_part(defect).outcome == "pass")
 
 
+@pytest.mark.parametrize("options", [{}, {"above_threshold_only": True}])
+def test_a_background_that_is_listed_as_a_copy_stops_no_good_part(bank, tmp_path, options):
+    def inspect_good_part():
+        return line.inspect_part(good, timeout_seconds=120, **options)
+
+    def add_background(rows):
+        return np.concatenate([3 * DEFECT, rows])
+
+    good = add_background(bank.client.export_vectors(bank.name)[:50])
+    removed_id = bank.publish_rows("a", add_background(bank.sample_rows(200)))
+    copy_id = bank.publish_rows("b", add_background(bank.sample_rows(200)))
+    with Station(bank.client, bank.name, station_id="line", state_directory=tmp_path) as line:
+        line.wait_until_ready()
+        parts = [add_background(bank.sample_rows(50)) for _ in range(19)]
+        line.calibrate_threshold(parts, 0.05, allow_young_bank=True)
+        bank.remove_defect(removed_id, "withdrawal")
+        assert list(bank.list_copies()) == [copy_id]
+        version = bank.client.get_manifest(bank.name).version
+        wait_until(line._components.removals.get_copy_ids)
+        wait_until(lambda: inspect_good_part().version == version)
+        assert inspect_good_part().outcome == "pass"
+
+
 def test_a_list_from_before_a_decision_changes_neither_set():
     def add_list(rows, revision, **bounds):
         position = RemovalPosition(

@@ -29,7 +29,7 @@ from refbank.station.head_tracker import HeadTracker
 from refbank.station.inspection.freshness import check_freshness
 from refbank.station.inspection.known_defects import KnownDefects
 from refbank.station.inspection.opening_check import OPEN_TIMEOUT_SECONDS, OpeningCheck
-from refbank.station.inspection.removal_guard import check_removed_rows
+from refbank.station.inspection.removal_guard import ListedCopies, check_removed_rows
 from refbank.station.inspection.removal_tracker import RemovalTracker
 from refbank.station.inspection.scoring_paths import ScoringPaths
 from refbank.station.inspection.search_modes import SearchMode, score_part
@@ -120,7 +120,8 @@ class Inspector:
             may_hold = functools.partial(self.paths.may_hold_removed_rows, version)
         else:
             may_hold = functools.partial(removals.may_hold_removed_rows, version, result.digest)
-        return check_removed_rows(verdict, part, removed_ids, bank, options, may_hold)
+        copies = ListedCopies(removals.get_copy_ids(), self.calibrator.parts)
+        return check_removed_rows(verdict, part, removed_ids, bank, options, may_hold, copies)
 
     def _judge_part(
         self,

@@ -9,7 +9,7 @@ from __future__ import annotations
 import dataclasses
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from refbank.errors import UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.id_ranges import IdRanges
+from refbank.station.calibration.held_out_parts import HeldOutParts
 from refbank.station.part_type_client import PartTypeClient
 from refbank.station.results import Verdict
 from refbank.vectors import reshape_to_rows
@@ -24,6 +25,11 @@ from refbank.vectors import reshape_to_rows
 REFUSAL_PREFIX = "the part passes only because of retracted or withdrawn rows"
 # A node may get a list a moment after the station has it from another.
 _NODE_LAG_SECONDS, _RETRY_SECONDS = 1.0, 0.1
+
+
+class ListedCopies(NamedTuple):
+    vector_ids: IdRanges  # the guarded rows that are not removed
+    parts: HeldOutParts | None  # of the station's calibration
 
 
 def _count_uncovered_patches(
@@ -47,6 +53,25 @@ def _count_uncovered_patches(
         time.sleep(_RETRY_SECONDS)
 
 
+def _find_background_patches(
+    bank: PartTypeClient, patches: NDArray[Any], verdict: Verdict, copies: ListedCopies
+) -> NDArray[np.bool_]:
+    """Return which `patches` calibration parts have exactly, and have a listed copy as nearest row.
+
+    A summary has a constant background only once, so the cluster can take it for a rare defect.
+    """
+    if not copies.vector_ids or copies.parts is None:
+        return np.zeros(len(patches), np.bool_)
+    is_background = copies.parts.find_common_patches(np.asarray(patches, np.float32))
+    if is_background.any():
+        rows, indices = np.unique(patches[is_background], axis=0, return_inverse=True)
+        result = bank.score_patches(rows, version=verdict.version)
+        is_covered = result.distances <= np.float64(verdict.threshold or 0.0)
+        is_covered &= copies.vector_ids.contains_ids(result.vector_ids)
+        is_background[is_background] = is_covered[indices.reshape(-1)]
+    return is_background
+
+
 def check_removed_rows(
     verdict: Verdict,
     part: NDArray[Any],
@@ -54,6 +79,7 @@ def check_removed_rows(
     bank: PartTypeClient,
     options: CallOptions,
     may_hold_removed_rows: Callable[[], bool],
+    copies: ListedCopies,
 ) -> Verdict:
     """Turn a "pass" that needs one of `removed_ids` into "not_inspected".
 
@@ -69,6 +95,16 @@ def check_removed_rows(
         patches = patches if is_unproven.all() else patches[is_unproven]
         if not (count := _count_uncovered_patches(bank, patches, verdict, removed_ids, options)):
             return verdict
+        is_background = _find_background_patches(
+            bank.limit_timeout(options), patches, verdict, copies
+        )
+        if is_background.any():
+            others = patches[~is_background]
+            count = len(others) and _count_uncovered_patches(
+                bank, others, verdict, removed_ids, options
+            )
+            if not count:
+                return verdict
         reason = (
             f"{REFUSAL_PREFIX}: without those, version={verdict.version} leaves {count} of its "
             f"patches beyond threshold={verdict.threshold:.6g}"

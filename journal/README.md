@@ -195,6 +195,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Leads on scoring and the status that led to no change](leads-service.md)
 - [Leads on storage and merging](leads-storage.md)
 - [Leads that nobody has run](leads-unrun.md)
+- [Leads from the tests of the fixes in 0.7.0](leads-0.7.md)
 
 ## Operation and documents
 

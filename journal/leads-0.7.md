@@ -1,0 +1,34 @@
+# Leads from the tests of the fixes in 0.7.0
+
+Independent testers read these in the code, or saw them once. Nobody has reproduced them.
+
+## Near copies and selections
+
+- The screen goes on if it cannot update the list of earlier copies within 15 s, so an outage of scoring may admit a later copy.
+- Once, under heavy load, an exact copy was never listed. 294 further trials did not repeat it.
+- Stations of 0.6.0 pass parts through listed copies, although the status says that such parts are not inspected.
+- An approved upload gets the approval's time, so a retraction for the time of its sending misses it.
+- The campaigns' checker takes the listed copies from the station under test. It therefore excuses a refusal by a false
+  copy, and checks no pass against a listed one. Two tests of the guard can also miss one wrong pass.
+
+## The gate
+
+- Removing the good parts of an evaluation set one by one stores failures under ever lower thresholds.
+- While a node of 0.6.0 remains, no failure is stored, so a retraction or a resize may still end a protection.
+- `accepted_defects` names IDs, not digests.
+
+## Stations
+
+- One overlay pixel of 65,535, or a loaded PIL image of a 16-bit color PNG, bypasses the check of the 16-bit range.
+- A young bank with much background may pass the check of the threshold's sensitivity.
+- A calibrated station does not compare an approval with its calibration parts if the patch count differs.
+- The service deletes any `state/export-*/` directory with a `calibration.zip` at its start.
+- On a full disk, a failed override keeps its audit entry.
+
+## Nodes and tools
+
+- `read_extractor` reports no stored extractor if only the admitted nodes lack it.
+- `remove-node` does not wait for verdict counts, which nodes repair every 5 minutes.
+- `cluster down` on a renamed directory stops nothing and exits 0.
+- `credential list` shows tokens as valid that a rotation has ended.
+- One upload of 3,000 tiny rows into a bank of very mixed magnitudes took 69 s on busy cores.

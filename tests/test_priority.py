@@ -57,6 +57,16 @@ def test_a_saturated_line_does_not_starve_background_work(gate, clock):
     assert run_parts(gate, clock, 50, 20) == 1
 
 
+def test_short_searches_without_a_gap_do_not_starve_background_work(gate, clock):
+    pause_count = 0
+    for _ in range(2000):
+        with gate.enter_live():
+            clock.now += 0.0003
+        clock.now += 0.0009  # The rest of the verdict takes longer than its search.
+        pause_count += gate.should_pause()
+    assert 0.7 < pause_count / 2000 < 0.8  # all of the first second, and then 60%
+
+
 def test_loader_pauses_for_a_live_part_but_does_not_starve(gate, clock, monkeypatch):
     def advance_clock(seconds):
         clock.now += seconds

@@ -49,8 +49,11 @@ class PriorityGate:
         self._searches: set[Pausable] = set()
 
     def _compute_credit(self, now: float) -> float:
-        change = (now - self._updated_at) * (-1 if self._live_count else _REFILL_RATIO)
-        return min(max(self._credit_seconds + change, _MIN_CREDIT_SECONDS), _MAX_CREDIT_SECONDS)
+        """A tail spends credit too, since background work pauses for it."""
+        idle_at = now if self._live_count else min(now, self._ended_at + _TAIL_SECONDS)
+        idle_at = max(idle_at, self._updated_at)
+        credit = max(self._credit_seconds - (idle_at - self._updated_at), _MIN_CREDIT_SECONDS)
+        return min(credit + (now - idle_at) * _REFILL_RATIO, _MAX_CREDIT_SECONDS)
 
     def _update_state(self, live_change: int) -> None:
         now = self._clock()

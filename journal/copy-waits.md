@@ -80,6 +80,14 @@ with the waiver's command, and ends at the line's first pass. The restore itself
 - A station took the last epoch that it had newly seen for the current one. A stale node's head of an earlier
   epoch then stopped it until a restart. The reply now names the cluster's epoch.
 
+## After the first retest
+
+An independent tester found five ways in which a known holder was not awaited. The list was treated as complete
+once, at the end of the first restore. Now every way to learn of a holder reopens the wait: see
+[a later source](bugs/added-source-reopens-no-wait.md), [a newer part type](bugs/newer-part-type-awaits-nobody.md),
+[the upgrade](bugs/backup-after-upgrade-lists-no-holder.md), [a waiver](bugs/waived-station-is-never-awaited.md) and
+[the backup](bugs/recovery-passes-backed-up-retraction.md).
+
 ## What remains
 
 - A decision that no holder has stored is lost, and lines resume: for example one in the last second, or on a

@@ -718,6 +718,10 @@ OPERATIONS = {
         "List the scoring-only nodes for a backup, or null if the cluster lists no holders yet.",
         list[HolderNode] | None,
     ),
+    "list_legacy_credential_ids": Operation(
+        "List for a backup the IDs of the station credentials at the upgrade from release 0.6.0.",
+        list[str],
+    ),
     "set_awaited_nodes": Operation(
         "Name a backup's scoring-only nodes, or with null the cluster's. Waits for copies can end "
         "from then on.",

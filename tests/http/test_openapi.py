@@ -193,7 +193,8 @@ def test_every_operation_answers_as_described(
     }
     answer = {"answer_id": "1", "index": 0, "is_last": True, "verdicts": []}
     call("add_answer_page", answer, **query, station_id="s1")
-    assert call("read_verdict_query", **query)["pages"] == [answer]
+    (page,) = call("read_verdict_query", **query)["pages"]
+    assert page == answer | {"extent": page["extent"]}
     call("delete_verdict_query", **query)
     assert (
         call("check_signed_head", call("get_signed_head", **door), **door)["outcome"] == "present"
@@ -267,6 +268,7 @@ def test_every_operation_answers_as_described(
     call("restore_head", {}, **door, digest=admin_client.get_manifest("door", 2).digest)
     call("unite_channel", {}, **door)
     call("resume_promotions", 1, **door)
+    assert call("list_legacy_credential_ids") == []
     call("set_awaited_nodes", call("list_holder_nodes"))
     assert not call("check_key_endorsement", {"public_key": "0" * 64, "signature": ""}, **door)
     assert call("list_copy_waits") == {}

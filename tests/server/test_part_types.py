@@ -7,11 +7,13 @@ import pytest
 
 from refbank.deployment.surviving_stores import exclude_deleted_records
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
+from refbank.protocol.credentials import create_credential
 from refbank.protocol.messages import PartTypeRequest
 from refbank.protocol.part_type_ids import check_part_type_id, parse_generation
 from refbank.server.archive.store_requests import StoreRequest
 from refbank.server.cluster import keys, part_types
-from refbank.server.cluster.catalog import FEATURE_LEVEL, Catalog
+from refbank.server.cluster.administration import restore_credential
+from refbank.server.cluster.catalog import FEATURE_LEVEL, FEATURE_LEVEL_0_6, Catalog
 from refbank.server.cluster.features import FeatureLevel
 from refbank.server.merging.drafts import DraftBuilder
 
@@ -200,3 +202,18 @@ async def test_a_node_whose_catalog_lacks_a_retirement_acknowledges_nothing(
     with pytest.raises(NotFoundError, match="retired"):
         await node.submit_rows(1)
     assert await node.read_record(keys.PENDING + "p") is None
+
+
+@pytest.mark.parametrize("level", [0, FEATURE_LEVEL_0_6], ids=["new cluster", "upgrade"])
+async def test_the_upgrade_stores_the_station_credentials(create_group, tmp_path, level):
+    node, other, *_ = await create_group(tmp_path, feature_level=level)
+    node.get_state = lambda _: SimpleNamespace(feature_level=FEATURE_LEVEL)
+    node.coordinator.announce_changes = other.after_merge
+    station = create_credential("station", "s1")
+    for credential in station, create_credential("reader", "dashboard"):
+        await restore_credential(node.coordinator, credential)
+
+    await FeatureLevel(node.coordinator).require_level(FEATURE_LEVEL, "list holders")
+    records = (await node.coordinator.transact(reads=[keys.LEGACY_CREDENTIALS])).records
+    stored = [msgspec.json.decode(record.value) for record in records.values()]
+    assert stored == ([[station.credential_id]] if level else [])

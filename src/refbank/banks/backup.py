@@ -83,6 +83,7 @@ class BackupIndex(msgspec.Struct, frozen=True, kw_only=True):
     records: tuple[LedgerRecord, ...] = ()  # the cluster's own
     # Its scoring-only nodes. None if it did not list the holders of copies, as up to release 0.6.0.
     holder_nodes: tuple[HolderNode, ...] | None = None
+    legacy_credential_ids: tuple[str, ...] = ()  # of stations that an upgrade may not have listed
 
     def list_lineage(self) -> tuple[Ancestor, ...]:
         """Return the ancestors of a cluster that restores this backup."""

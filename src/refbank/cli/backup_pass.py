@@ -186,6 +186,12 @@ def _list_holder_nodes(client: Client) -> tuple[HolderNode, ...] | None:
     return None
 
 
+def _list_legacy_credential_ids(client: Client) -> tuple[str, ...]:
+    with contextlib.suppress(NotFoundError):  # A node of release 0.6.0 has no such endpoint.
+        return tuple(client.list_legacy_credential_ids())
+    return ()
+
+
 def _copy_packs(
     client: Client, download: _Download, blobs: BlobStore, part_type: str, verify: bool
 ) -> None:
@@ -530,6 +536,7 @@ class BackupPass:
             cluster=identity,
             receipt_keys=tuple(client.list_receipt_keys()),
             holder_nodes=_list_holder_nodes(client),
+            legacy_credential_ids=_list_legacy_credential_ids(client),
             tombstones=tombstones,
             records=tuple(
                 unite_records([*(stored.records if stored else ()), *_list_cluster_records(client)])

@@ -349,6 +349,8 @@ def retract_contributions(
         ]
         states = [client.wait_until_backed_up(n) for n in lost.names if n not in ids_by_part_type]
         print_backup_state([*states, *(record.is_backed_up for record in records)])
+        if lost.names and not ids_by_part_type:
+            lost.check_station_pattern()
         if wait:
             records = _wait_until_retracted(client, records)
     if as_json:

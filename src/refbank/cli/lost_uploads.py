@@ -3,15 +3,17 @@
 from __future__ import annotations
 
 import contextlib
+import fnmatch
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import asdict
 
 from refbank.client.sync_client import Client
-from refbank.errors import ConflictError, NotFoundError
+from refbank.errors import AuthenticationError, ConflictError, NotFoundError
 from refbank.protocol.heads import read_statement
 from refbank.protocol.ledger import ContributionRecord, Receipt
+from refbank.protocol.records import StoredHolder
 from refbank.protocol.selection import Selection
 
 
@@ -39,6 +41,28 @@ class LostUploads:
                 f"note: this also retracts {len(self.orphans)} matching orphans, and each matching "
                 "upload that a restore or a recovery has lost, once it returns with its receipt",
                 file=sys.stderr,
+            )
+
+    def _iterate_known_stations(self) -> Iterator[str]:
+        client = self._client
+        yield from (item.receipt.station_id for item in client.list_orphans() if item.receipt)
+        with contextlib.suppress(AuthenticationError):  # Only an administrator may list them.
+            yield from (item.subject for item in client.list_credentials())
+        for name in self.names:
+            yield from (item.station_id for item in client.list_stations(name))
+        for name in self.names:
+            values = (record.value for record in client.list_records(name).records)
+            yield from (value.station_id for value in values if isinstance(value, StoredHolder))
+
+    def check_station_pattern(self) -> None:
+        """Call it last, if no contribution has matched: the stored selection hides a mistake."""
+        if (pattern := self._selection.station_pattern) is None:
+            return
+        if not any(fnmatch.fnmatchcase(key, pattern) for key in self._iterate_known_stations()):
+            raise NotFoundError(
+                f"nothing is retracted: no contribution, orphan or known station matches "
+                f"station_id={pattern!r}. If it is correct, its lost uploads are retracted when "
+                "they return"
             )
 
     def retract_uploads(self, reason: str) -> list[ContributionRecord]:

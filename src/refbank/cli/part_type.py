@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import secrets
 import sys
 from collections.abc import Sequence
@@ -11,6 +12,7 @@ from typing import Annotated
 import msgspec
 import typer
 
+from refbank.cli.copy_waits import print_copy_waits
 from refbank.cli.options import (
     DEFAULT_CONFIG,
     ConfigOption,
@@ -125,6 +127,11 @@ def create_part_type(
         )
         if extractor is not None:
             client.store_extractor(name, extractor)
+        if part_type_id is not None:
+            with contextlib.suppress(
+                NotFoundError
+            ):  # A node of release 0.6.0 has no such endpoint.
+                print_copy_waits(client)
     _print_part_type(part_type, as_json)
 
 

@@ -210,6 +210,7 @@ class Client:
     waive_copies = _make_blocking(AsyncClient.waive_copies)
     update_holder = _make_blocking(AsyncClient.update_holder)
     check_key_endorsement = _make_blocking(AsyncClient.check_key_endorsement)
+    list_legacy_credential_ids = _make_blocking(AsyncClient.list_legacy_credential_ids)
     list_holder_nodes = _make_blocking(AsyncClient.list_holder_nodes)
     list_version_gaps = _make_blocking(AsyncClient.list_version_gaps)
     list_orphans = _make_blocking(AsyncClient.list_orphans)

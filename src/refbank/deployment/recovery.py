@@ -42,7 +42,7 @@ from refbank.server.channels.suspensions import recover_state
 from refbank.server.cluster import keys
 from refbank.server.cluster.administration import apply_revocations, decode_credentials
 from refbank.server.cluster.audit_records import Attribution, format_subject
-from refbank.server.cluster.backups import encode_recovered_state
+from refbank.server.cluster.backups import encode_recovered_state, may_have_follower
 from refbank.server.cluster.catalog import (
     CATALOG_FILE_NAME,
     FEATURE_LEVEL_0_6,
@@ -56,7 +56,11 @@ from refbank.server.cluster.catalog import (
     extend_epoch_lineage,
 )
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.copy_wait_keys import encode_awaited_nodes, encode_wait_boundary
+from refbank.server.cluster.copy_wait_keys import (
+    encode_awaited_nodes,
+    encode_listed_nodes,
+    encode_wait_boundary,
+)
 from refbank.server.cluster.peers import (
     HEARTBEAT_INTERVAL_SECONDS,
     LIVENESS_TIMEOUT_SECONDS,
@@ -401,16 +405,23 @@ class _Recovery:
         return values
 
     def _create_wait_values(
-        self, incomplete_names: Collection[str], lost_node_ids: Collection[str]
+        self,
+        incomplete_names: Collection[str],
+        lost_node_ids: Collection[str],
+        old_records: Mapping[str, Record],
     ) -> dict[str, bytes]:
         """Let no part of `incomplete_names` pass until the holders have presented their copies."""
         catalog, values = self._catalog, dict[str, bytes]()
         if catalog.feature_level < FEATURE_LEVEL_0_7:
             return {}
+        update = catalog.create_update((0, 0))
+        has_follower = may_have_follower({**old_records, **(update.records if update else {})})
         for name in filter(catalog.part_types.__contains__, incomplete_names):
-            values |= encode_wait_boundary(name, CopyWait())
-        nodes = (node for node in catalog.list_holder_nodes() if node.node_id not in lost_node_ids)
-        return values | encode_awaited_nodes(nodes)
+            earlier = catalog.copy_waits.get(name)
+            is_awaited = has_follower or (isinstance(earlier, CopyWait) and earlier.awaits_backup)
+            values |= encode_wait_boundary(name, CopyWait(awaits_backup=is_awaited))
+        nodes = [node for node in catalog.list_holder_nodes() if node.node_id not in lost_node_ids]
+        return values | encode_awaited_nodes(nodes) | encode_listed_nodes(nodes)
 
     def _create_audit_values(
         self, epoch: int, lost_node_ids: Collection[str], reason: str | None
@@ -461,7 +472,7 @@ class _Recovery:
             **self._create_credential_values(old_records, lost_node_ids),
             **self._create_catalog_values(epoch, lost_node_ids),
             **self._create_channel_values(epoch, tails, old_records),
-            **self._create_wait_values(tails.incomplete_part_types, lost_node_ids),
+            **self._create_wait_values(tails.incomplete_part_types, lost_node_ids, old_records),
         }
         result = await self._store.build_store(epoch, values)
 

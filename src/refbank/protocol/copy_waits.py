@@ -7,6 +7,7 @@ operator has waived them, no part passes and `stable` stays. See journal/copy-wa
 
 from __future__ import annotations
 
+from collections.abc import Sequence
 from typing import Annotated, Literal
 
 import msgspec
@@ -25,6 +26,12 @@ class CopyWait(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     station_ids: tuple[str, ...] = ()  # the first ones
     node_count: int = 0
     node_ids: tuple[str, ...] = ()  # likewise, as the lost cluster named them
+    awaits_backup: bool = False  # After a recovery, a follower may have confirmed lost decisions.
+
+    @property
+    def awaits_only_nodes(self) -> bool:
+        """Scoring-only nodes store removals, but no evidence of a policy or a protected defect."""
+        return bool(self.node_count) and not (self.station_count or self.awaits_backup)
 
 
 # What the catalog stores. None: the wait has ended, but a station's list of holders can reopen it.
@@ -59,6 +66,15 @@ def parse_epoch_id(epoch_id: str) -> tuple[str, str]:
     return cluster_id, epoch
 
 
+def summarize_holders(station_ids: Sequence[str], nodes: Sequence[HolderNode]) -> CopyWait:
+    return CopyWait(
+        station_count=len(station_ids),
+        station_ids=tuple(station_ids[:MAX_LISTED_HOLDER_COUNT]),
+        node_count=len(nodes),
+        node_ids=tuple(node.node_id for node in nodes[:MAX_LISTED_HOLDER_COUNT]),
+    )
+
+
 def _format_ids(noun: str, ids: tuple[str, ...], count: int) -> list[str]:
     omitted = f" and {count - len(ids)} more" if count > len(ids) else ""
     return [f"{noun}{'s' * (count > 1)} {', '.join(ids)}{omitted}"] if count else []
@@ -67,7 +83,7 @@ def _format_ids(noun: str, ids: tuple[str, ...], count: int) -> list[str]:
 def describe_holders(wait: CopyWait) -> str:
     texts = _format_ids("station", wait.station_ids, wait.station_count)
     texts += _format_ids("scoring-only node", wait.node_ids, wait.node_count)
-    return " and ".join(texts)
+    return " and ".join(texts + ["the backup"] * wait.awaits_backup)
 
 
 def describe_copy_wait(part_type: str, wait: CopyWait | None = None) -> str:
@@ -79,9 +95,12 @@ def describe_copy_wait(part_type: str, wait: CopyWait | None = None) -> str:
         return (
             f"{prefix} the holders of copies are counted; repeat an interrupted `refbank restore`"
         )
+    step = "Connect them"
+    if wait.awaits_backup:
+        step = "Run `refbank restore BACKUP --decisions-only`, and connect any others"
     return (
         f"{prefix} these have presented their copies of removals and protections: {holders}. "
-        "Connect them. If one cannot return, or the nodes log that they are ignoring its removals, "
+        f"{step}. If one cannot return, or the nodes log that they are ignoring its removals, "
         "repeat the decisions that were not reported as backed up, and run "
         f"`refbank cluster waive-copies {part_type}`"
     )

@@ -60,6 +60,10 @@ class CopyWaitCalls(BaseCalls):
         )
         return nodes
 
+    async def list_legacy_credential_ids(self, *, timeout_seconds: float = TIMEOUT) -> list[str]:
+        """Return the station credentials from before the upgrade that began to list holders."""
+        return await self._request("GET", "/v1/legacy-credentials", list[str], timeout_seconds)
+
     async def list_version_gaps(
         self, part_type: str, *, timeout_seconds: float = TIMEOUT
     ) -> list[VersionGap]:

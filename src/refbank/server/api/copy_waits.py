@@ -29,6 +29,7 @@ from refbank.server.api.routes import (
     Endpoint,
 )
 from refbank.server.api.stations import authorize_station
+from refbank.server.cluster import keys
 from refbank.server.cluster.administration import restore_credential
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_7
 from refbank.server.ingest.removal_witness import PRESENTATIONS_PATH
@@ -58,6 +59,13 @@ class CopyWaitApi:
                 "storage",
             ),
             Endpoint("GET", "/v1/holder-nodes", self.list_holder_nodes, ADMINISTRATORS, "storage"),
+            Endpoint(
+                "GET",
+                "/v1/legacy-credentials",
+                self.list_legacy_credential_ids,
+                ADMINISTRATORS,
+                "storage",
+            ),
             Endpoint("PUT", nodes, self.set_awaited_nodes, ADMINISTRATORS, "storage"),
             Endpoint("PUT", revision, self.resume_promotions, ADMINISTRATORS, "group"),
             Endpoint("GET", "/v1/copy-waits", self.list_copy_waits, READERS, "storage"),
@@ -103,14 +111,21 @@ class CopyWaitApi:
         """For a backup. Null while a node of release 0.6.0 keeps the stations from being listed."""
         await self._node.coordinator.refresh_catalog()
         is_known = self._catalog.feature_level >= FEATURE_LEVEL_0_7
+        is_known = is_known or await self._node.feature_level.has_level(FEATURE_LEVEL_0_7)
         return create_json_response(self._catalog.list_holder_nodes() if is_known else None)
+
+    async def list_legacy_credential_ids(self, _: web.Request) -> web.Response:
+        result = await self._node.coordinator.transact(reads=[keys.LEGACY_CREDENTIALS])
+        record = result.records.get(keys.LEGACY_CREDENTIALS)
+        return create_json_response(msgspec.json.decode(record.value) if record else [])
 
     async def set_awaited_nodes(self, request: web.Request) -> web.Response:
         """Null stands for a backup that lists no holders, and selects this cluster's own nodes."""
         nodes = await read_message(request, _Nodes)
         if await self._node.feature_level.has_level(FEATURE_LEVEL_0_7):
             await self._node.coordinator.refresh_catalog()
-            own_nodes = self._catalog.list_holder_nodes()
+            is_first = self._catalog.awaited_nodes is None
+            own_nodes = self._catalog.list_holder_nodes() if is_first else []
             await self._waits.set_awaited_nodes(own_nodes if nodes is None else nodes)
         return create_json_response(self._catalog.awaited_nodes or ())
 
@@ -121,7 +136,7 @@ class CopyWaitApi:
         """
         revision = await read_message(request, _Revision)
         archive = await self._node.archives.open_archive(request.match_info["part_type"])
-        await self._waits.count_holders(archive)
+        await self._waits.count_holders(archive, has_backup=revision is not None)
         snapshot = await self._node.channels.resume_promotions(
             archive, revision, awaits_copies=self._catalog.awaits_copies(archive.name)
         )

@@ -44,7 +44,7 @@ class RecordApi:
 
     async def add_records(self, request: web.Request) -> web.Response:
         records = await read_message(request, list[LedgerRecord])
-        await self._node.records.add_records(await self._open_archive(request), records)
+        await self._node.holders.add_restored_records(await self._open_archive(request), records)
         return create_json_response(len(records))
 
     async def store_record_blob(self, request: web.Request) -> web.Response:

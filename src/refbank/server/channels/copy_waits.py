@@ -12,12 +12,12 @@ from msgspec.structs import replace
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import ConflictError, NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.copy_waits import (
-    MAX_LISTED_HOLDER_COUNT,
     CopyWait,
     HolderNode,
     NodePresentation,
     describe_copy_wait,
     describe_holders,
+    summarize_holders,
 )
 from refbank.protocol.limits import MAX_TEXT_LENGTH
 from refbank.protocol.messages import Problem
@@ -38,7 +38,9 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.copy_wait_keys import (
     decode_awaited_nodes,
     decode_copy_wait,
+    decode_listed_nodes,
     encode_awaited_nodes,
+    encode_listed_nodes,
     encode_wait_boundary,
 )
 from refbank.server.concurrency import SingleFlight, log_failure
@@ -48,15 +50,6 @@ from refbank.server.quality.records import PartTypeRecords
 
 _CONCURRENT_COUNT_LIMIT = 8
 _RETRY_SECONDS = 1.0
-
-
-def summarize_holders(station_ids: Sequence[str], nodes: Sequence[HolderNode]) -> CopyWait:
-    return CopyWait(
-        station_count=len(station_ids),
-        station_ids=tuple(station_ids[:MAX_LISTED_HOLDER_COUNT]),
-        node_count=len(nodes),
-        node_ids=tuple(node.node_id for node in nodes[:MAX_LISTED_HOLDER_COUNT]),
-    )
 
 
 class CopyWaits:
@@ -84,8 +77,28 @@ class CopyWaits:
     # Scoring-only nodes
 
     async def set_awaited_nodes(self, nodes: Sequence[HolderNode]) -> None:
-        """Let the waits of a restore end from now on. A repetition changes nothing."""
-        await self._coordinator.write_catalog({keys.AWAITED_NODES: 0}, encode_awaited_nodes(nodes))
+        """Let the waits of a restore end from now on, and reopen them for any unlisted node.
+
+        A node is listed last, so the repetition of an interrupted call reopens the remaining waits.
+        """
+        coordinator, node_keys = self._coordinator, (keys.AWAITED_NODES, keys.LISTED_NODES)
+        reopened_nodes = set[HolderNode]()
+        while True:
+            snapshot = await coordinator.read_with_catalog(node_keys)
+            conditions = {key: snapshot.get_revision(key) for key in node_keys}
+            listed = decode_listed_nodes(snapshot.records)
+            awaited, added = decode_awaited_nodes(snapshot.records), set(nodes) - listed
+            if awaited is not None and not added:
+                return
+            puts = encode_awaited_nodes(added.union(awaited or ()))
+            if awaited is None or added <= reopened_nodes:
+                await coordinator.write_catalog(
+                    conditions, puts | encode_listed_nodes(listed | added)
+                )
+            elif (await coordinator.write_catalog(conditions, puts)).succeeded:
+                for name in list(self._catalog.copy_waits):
+                    await self._reopen_wait(coordinator, name)
+                reopened_nodes |= added
 
     async def record_node_presentation(self, presentation: NodePresentation) -> None:
         while True:
@@ -103,18 +116,22 @@ class CopyWaits:
     # One part type
 
     async def _update_wait(
-        self, archive: Archive, waiver: LedgerRecord | None = None
+        self, archive: Archive, waiver: LedgerRecord | None = None, *, has_backup: bool = False
     ) -> tuple[CopyWait | None, list[str]]:
         """Store whom the part type awaits, or end the wait: if that is nobody, or with `waiver`.
 
-        Return the holders that had not presented, and all such stations.
+        Return the holders that had not presented, and all such stations. With `has_backup`, the
+        cluster has the backup's decisions.
         """
         name, coordinator = archive.name, archive.coordinator
-        key = keys.COPY_WAITS + name
+        key, hold_key = keys.COPY_WAITS + name, keys.HOLDS + name
         while True:
-            snapshot = await coordinator.read_with_catalog([key, keys.AWAITED_NODES])
+            snapshot = await coordinator.read_with_catalog([key, keys.AWAITED_NODES, hold_key])
             if not isinstance(stored := decode_copy_wait(snapshot.records, name), CopyWait):
                 return None, []
+            hold = snapshot.records.get(hold_key)
+            if waiver is None and hold and hold.value == keys.RESTORE_HOLD:
+                return stored, []  # The versions that list its stations are still to be restored.
             if (nodes := decode_awaited_nodes(snapshot.records)) is None:
                 if waiver is None:
                     return stored, []
@@ -127,6 +144,7 @@ class CopyWaits:
             )
             station_ids = sorted(h.station_id for h in holders if h.presented_epoch_id != epoch_id)
             wait, records = summarize_holders(station_ids, nodes), []
+            wait = replace(wait, awaits_backup=stored.awaits_backup and not has_backup)
             if wait == CopyWait():
                 puts = encode_wait_boundary(name, None)
             elif waiver is not None:
@@ -150,21 +168,24 @@ class CopyWaits:
 
         The write also fails a concurrent count, which could end the wait without them.
         """
-        name, coordinator = archive.name, archive.coordinator
+        await self._reopen_wait(archive.coordinator, archive.name)
+
+    async def _reopen_wait(self, coordinator: Coordinator, name: str) -> None:
         key, channel_key = keys.COPY_WAITS + name, keys.CHANNELS + name
-        reads = [key, channel_key, keys.HEADS + name]
+        reads = [key, channel_key, keys.HEADS + name, keys.PART_TYPES + name]
         while True:
             snapshot = await coordinator.transact(reads=[*reads, keys.AWAITED_NODES])
             stored, records = decode_copy_wait(snapshot.records, name), snapshot.records
             if stored == "waived" or (stored is None and keys.AWAITED_NODES not in records):
                 return
-            if stored is None:
+            if keys.PART_TYPES + name not in records:  # It is deleted.
+                return
+            puts, checked_keys = {key: msgspec.json.encode(stored)}, [key]
+            if stored is None or stored.awaits_only_nodes:
                 state, head = decode_channel_state(records, name), decode_head(records, name)
-                puts = encode_wait_boundary(name, CopyWait())
+                puts, checked_keys = encode_wait_boundary(name, CopyWait()), reads
                 puts[channel_key] = msgspec.json.encode(suspend_until_presented(state, head))
-            else:
-                puts = {key: msgspec.json.encode(stored)}
-            conditions = {k: snapshot.get_revision(k) for k in (reads if stored is None else [key])}
+            conditions = {k: snapshot.get_revision(k) for k in checked_keys}
             if (await coordinator.write_catalog(conditions, puts)).succeeded:
                 return
 
@@ -174,9 +195,9 @@ class CopyWaits:
         if is_repeated and not self._catalog.awaits_copies(archive.name):
             await self._promotions.resume_promotions(archive, None)
 
-    async def count_holders(self, archive: Archive) -> None:
+    async def count_holders(self, archive: Archive, *, has_backup: bool = False) -> None:
         """End the wait if every holder has presented its copies, and then the suspension."""
-        await self._update_wait(archive)
+        await self._update_wait(archive, has_backup=has_backup)
         await self._resume_promotions(archive)
 
     async def waive_copies(

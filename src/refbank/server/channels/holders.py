@@ -8,11 +8,12 @@ from __future__ import annotations
 import functools
 import logging
 import time
-from collections.abc import Collection
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from refbank.concurrency import gather_or_cancel
 from refbank.errors import UnavailableError
 from refbank.protocol.credentials import create_unlisted_credential
 from refbank.protocol.holder_lists import (
@@ -24,8 +25,9 @@ from refbank.protocol.holder_lists import (
 from refbank.protocol.identity import classify_cluster
 from refbank.protocol.records import (
     LatestRecords,
+    LedgerRecord,
     StoredHolder,
-    create_inferred_holder,
+    apply_records,
     create_record,
     format_holder_key,
     list_holders,
@@ -59,6 +61,18 @@ def _decide_record(station_id: str, epoch_id: str, latest: LatestRecords) -> Upd
         return None
     value = StoredHolder(station_id=station_id, presented_epoch_id=epoch_id)
     return Update(replace(create_record(station_id), value=value))
+
+
+def _is_listed(station_id: str, latest: Mapping[str, LedgerRecord]) -> bool:
+    """A waiver's record has no value."""
+    record = latest.get(format_holder_key(station_id))
+    return record is not None and record.value is not None
+
+
+def _decide_awaited_record(station_id: str, latest: LatestRecords) -> Update | None:
+    value = StoredHolder(station_id=station_id)
+    record = replace(create_record(station_id), value=value)
+    return None if _is_listed(station_id, latest) else Update(record)
 
 
 @dataclass
@@ -110,6 +124,36 @@ class Holders:
             unlisted = create_unlisted_credential(credential_id)
             await revoke_credential(self._coordinator, credential_id, unlisted, author=author)
 
+    async def _list_awaited_stations(self, archive: Archive, station_ids: Sequence[str]) -> None:
+        """Each new record outranks those of earlier epochs, including a waiver's."""
+        await gather_or_cancel(
+            self._records.update_value(
+                archive,
+                format_holder_key(station_id),
+                functools.partial(_decide_awaited_record, station_id),
+                "list a station as a holder of copies",
+            )
+            for station_id in station_ids
+        )
+
+    async def add_restored_records(self, archive: Archive, records: Sequence[LedgerRecord]) -> None:
+        """Unite the part type's set with a source's `records`, and await the stations they add."""
+        if not any(isinstance(record.value, StoredHolder) for record in records):
+            await self._records.add_records(archive, records)
+            return
+        latest = await RecordSet(archive).read_latest()
+        apply_records(united := dict(latest), records)
+        station_ids = [item.station_id for item in list_holders(united)]
+        lost_ids = [key for key in station_ids if not _is_listed(key, latest)]
+        await self._coordinator.refresh_catalog()
+        has_ended = self._catalog.copy_waits.get(archive.name) is None
+        if has_ended and self._catalog.awaited_nodes is not None:
+            # These records make the repetition of an interrupted call reopen the wait.
+            await self._list_awaited_stations(archive, lost_ids)
+        await self._records.add_records(archive, records)
+        if lost_ids or any(item.presented_epoch_id is None for item in list_holders(latest)):
+            await self._waits.reopen_wait(archive)
+
     async def apply_list(self, archive: Archive, statement: HolderStatement, author: str) -> None:
         """Repeat the revocations of a verified list, and await the stations that only it names."""
         identity = self._catalog.identity
@@ -119,9 +163,10 @@ class Holders:
         if statement.part_type_id != archive.part_type_id:
             return
         latest = await RecordSet(archive).read_latest()
-        lost_ids = [key for key in statement.station_ids if format_holder_key(key) not in latest]
-        if lost_ids:
-            await self._records.add_records(archive, list(map(create_inferred_holder, lost_ids)))
+        lost_ids = [key for key in statement.station_ids if not _is_listed(key, latest)]
+        if self._catalog.copy_waits.get(archive.name) == "waived":  # Its stations stay unlisted.
+            lost_ids = [key for key in lost_ids if format_holder_key(key) not in latest]
+        await self._list_awaited_stations(archive, lost_ids)
         if lost_ids or any(item.presented_epoch_id is None for item in list_holders(latest)):
             await self._waits.reopen_wait(archive)
 

@@ -89,6 +89,13 @@ def decode_backup_state(records: Mapping[str, Record]) -> BackupState:
     return msgspec.json.decode(record.value, type=BackupState) if record else BackupState()
 
 
+def may_have_follower(records: Mapping[str, Record]) -> bool:
+    """A recovery's `records` may only have the catalog, which does not list the followers."""
+    if keys.BACKUP_STATE not in records:
+        return keys.HAS_BACKUP in records
+    return bool(decode_backup_state(records).followers)
+
+
 def encode_recovered_state(records: Mapping[str, Record]) -> dict[str, bytes]:
     """Return the state after a recovery, whose `records` may lack pending records, or the state.
 

@@ -333,6 +333,11 @@ class Catalog:
     def awaits_copies(self, name: str) -> bool:
         return isinstance(self.copy_waits.get(name), CopyWait)
 
+    def awaits_protections(self, name: str) -> bool:
+        """Return whether an awaited holder may show a lost policy or protected defect."""
+        wait = self.copy_waits.get(name)
+        return isinstance(wait, CopyWait) and not wait.awaits_only_nodes
+
     def list_holder_nodes(self) -> list[HolderNode]:
         """Return the scoring-only members, and the earlier ones that a part type still awaits."""
         cluster_id, members = get_cluster_id(self.identity) or "", self.members.values()

@@ -5,9 +5,12 @@ from __future__ import annotations
 import logging
 from collections.abc import Mapping
 
+import msgspec
+
 from refbank.errors import ConflictError, UnavailableError
+from refbank.protocol.messages import Credential
 from refbank.server.cluster import keys
-from refbank.server.cluster.catalog import MIN_FEATURE_LEVEL
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, MIN_FEATURE_LEVEL
 from refbank.server.cluster.coordinator import Coordinator
 
 FEATURE_LEVEL_HEADER = "Refbank-Feature-Level"  # in each request of a node, from release 0.6.0
@@ -53,14 +56,25 @@ class FeatureLevel:
     def compute_common_level(self) -> int:
         return min(self._list_member_levels().values(), default=0)
 
+    async def _encode_station_credential_ids(self) -> bytes:
+        """A station of release 0.6.0 is only listed as a holder of copies once it has reported."""
+        records = (await self._coordinator.transact(reads=[keys.CREDENTIALS])).records
+        listed = [msgspec.json.decode(item.value, type=Credential) for item in records.values()]
+        return msgspec.json.encode(
+            [item.credential_id for item in listed if item.role == "station" and not item.revoked]
+        )
+
     async def record_level(self) -> None:
         """Raise the stored level to the one with which each member has been seen."""
         if self._catalog.feature_level < self.compute_common_level():
             snapshot = await self._coordinator.read_with_catalog([keys.FEATURE_LEVEL, keys.MEMBERS])
             if self._catalog.feature_level < (level := self.compute_common_level()):
+                puts = {keys.FEATURE_LEVEL: b"%d" % level}
+                if self._catalog.feature_level == FEATURE_LEVEL_0_6:
+                    puts[keys.LEGACY_CREDENTIALS] = await self._encode_station_credential_ids()
                 await self._coordinator.write_catalog(
                     {key: snapshot.get_revision(key) for key in (keys.FEATURE_LEVEL, keys.MEMBERS)},
-                    {keys.FEATURE_LEVEL: b"%d" % level},
+                    puts,
                 )
 
     async def has_level(self, level: int) -> bool:

@@ -31,6 +31,7 @@ ROLLBACKS = "catalog/rollbacks/"  # while present, the part type's ledger and he
 REMOVAL_MARKERS = "catalog/removal-markers/"  # written with each removal; only its revision counts
 COPY_WAITS = "catalog/copy-waits/"  # from a restore or a recovery on; see protocol/copy_waits.py
 AWAITED_NODES = "catalog/awaited-nodes"  # scoring-only ones; absent until a restore has finished
+LISTED_NODES = "catalog/listed-nodes"  # the awaited nodes, and those that have presented
 UNMATCHED_RETRACTIONS = "catalog/unmatched-retractions/"
 
 LAST_MOVE = "last-move"  # written by the start of each move, whose check of space depends on it
@@ -51,6 +52,7 @@ AUDIT_RECORDS = "audit/"  # by subject and ID; see audit_records.py
 AUDIT_CHANGED = "audit-changed"  # written with each, so that a backup follower runs a pass
 
 BACKUP = "backup/"
+LEGACY_CREDENTIALS = "backup/legacy-credentials"  # IDs at the upgrade from release 0.6.0
 BACKUP_STATE = "backup/state"  # with the followers; absent until the first backup begins
 PENDING_DECISIONS = "backup/pending/"  # by subject and ID; a deletion of the subject keeps them
 

@@ -14,7 +14,6 @@ import msgspec
 from refbank.banks.version_numbers import compute_unused_version
 from refbank.errors import ConflictError, InvalidInputError, NotFoundError
 from refbank.protocol.backups import Decision
-from refbank.protocol.copy_waits import CopyWait
 from refbank.protocol.layout_rules import check_new_name, normalize_name
 from refbank.protocol.limits import (
     MAX_PART_TYPE_COUNT,
@@ -44,7 +43,7 @@ from refbank.server.cluster.catalog import (
     decode_tombstones,
 )
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.copy_wait_keys import encode_wait_boundary
+from refbank.server.cluster.copy_wait_keys import encode_restored_wait
 from refbank.server.cluster.fencing import FencedCoordinator
 from refbank.server.cluster.group_choice import select_group
 from refbank.server.cluster.pending_decisions import encode_pending_decision, format_pending_key
@@ -162,9 +161,9 @@ async def create_part_type(
     `restored_id` replaces a part type of that name which has never had an upload.
     With `awaits_head`, the new part type accepts no upload until a restore has set its head.
     With `awaits_copies`, no part passes on it until the holders have presented their copies.
+    Otherwise `restored_id` only awaits the scoring-only nodes of a restore or a recovery.
     """
     hold = {keys.HOLDS + name: keys.RESTORE_HOLD} if awaits_head else {}
-    hold |= encode_wait_boundary(name, CopyWait()) if awaits_copies else {}
     key, catalog = keys.PART_TYPES + validate_name(name, "part_type"), coordinator.catalog
     parameters = msgspec.structs.asdict(request)
     bank_bytes = 4 * request.capacity * request.dimension
@@ -178,7 +177,9 @@ async def create_part_type(
     # The catalog may lack a deletion, so even an existing part type is read from a quorum.
     name_hash = zlib.crc32(normalize_name(name).encode()) % _SIMILAR_NAME_KEY_COUNT
     similar_key = f"{keys.LAST_SIMILAR_NAMES}{name_hash}"
-    checked_keys = (key, similar_key, keys.MEMBERS, keys.TOMBSTONES + name)
+    checked_keys: tuple[str, ...] = (key, similar_key, keys.MEMBERS, keys.TOMBSTONES + name)
+    if restored_id is not None:
+        checked_keys += (keys.AWAITED_NODES, keys.LISTED_NODES)
     reads = [*checked_keys, keys.LAST_PART_TYPE, keys.EPOCH]
     snapshot = await coordinator.read_with_catalog(reads)
     while (existing := decode_part_type(snapshot.records, name)) is None:
@@ -190,6 +191,8 @@ async def create_part_type(
         resolved["group"] = select_group(coordinator, parameters.get("group"), bank_bytes)
         part_type = PartType(name=name, **resolved, **identity)
         puts = {key: msgspec.json.encode(part_type), **hold}
+        if restored_id is not None:
+            puts |= encode_restored_wait(snapshot.records, name, awaits_copies=awaits_copies)
         puts |= dict.fromkeys([keys.LAST_PART_TYPE, similar_key], name.encode())
         if epoch := decode_epoch(snapshot.records):
             puts[keys.CREATION_EPOCHS + name] = b"%d" % epoch

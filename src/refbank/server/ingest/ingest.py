@@ -375,7 +375,7 @@ class Ingest(Ledger):
                     f"part_type={self._name!r} is merging a slow retraction or withdrawal; "
                     "retry later"
                 )
-            if head is None and self._coordinator.catalog.awaits_copies(self._name):
+            if head is None and self._coordinator.catalog.awaits_protections(self._name):
                 raise OverloadedError(  # A first version becomes `stable` unchecked.
                     f"part_type={self._name!r} has lost all versions, and takes uploads once all "
                     "holders have presented their copies; see `refbank status`"

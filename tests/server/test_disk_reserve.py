@@ -10,7 +10,7 @@ import pytest
 from refbank import Client
 from refbank.errors import UnavailableError
 from refbank.storage.blobs import BlobStore
-from refbank.storage.disk_reserve import update_ballast
+from refbank.storage.disk_reserve import compute_upload_reserve, update_ballast
 from refbank.testing import LocalCluster
 from refbank.testing.faults.startup_code import install_startup_code
 from refbank.testing.waiting import wait_until
@@ -77,6 +77,16 @@ def test_the_ballast_is_freed_on_a_full_disk_and_returns_only_with_room(tmp_path
         update_ballast(tmp_path)
         allocated_bytes = sum(512 * path.stat().st_blocks for path in tmp_path.iterdir())
         assert (allocated_bytes >= 2**24) == expects_ballast
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the reserve holds one removal's version")
+def test_the_deltas_of_successive_removals_fit_once_uploads_have_filled_the_disk(tmp_path, usage):
+    blobs, delta_bytes = BlobStore(tmp_path), 8 * 10**6
+    usage.total = 2**28
+    usage.free = compute_upload_reserve(usage.total, delta_bytes)
+    for index in range(4):
+        blobs.write([bytes([index]) * delta_bytes])
+        usage.free -= delta_bytes
 
 
 @pytest.mark.xfail(strict=True, raises=OSError, reason="a version's space is not preallocated")

@@ -390,10 +390,12 @@ def test_a_verdict_list_names_the_contributors_that_are_closed_since_a_restore(
     clusters.restore_backup("backup")
     listing = line.client.list_verdicts(name, version=old_version)
     assert "s1" in listing.missing_station_ids
+    assert line.client.count_verdicts(name).restored_at == listing.restored_at > 0
     new_version = line.publish_vectors(line.sample_patches(1))
     for selection in {"since": listing.restored_at}, {"version": new_version}:
         listing = line.client.list_verdicts(name, **selection)
         assert (listing.stations, listing.restored_at) == ([], None)
+        assert line.client.count_verdicts(name, **selection).restored_at is None
 
 
 @BOTH_PATHS

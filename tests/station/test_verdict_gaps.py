@@ -7,11 +7,13 @@ import sqlite3
 import subprocess
 import sys
 import time
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from refbank.cli.main import main
-from refbank.protocol.verdict_gaps import describe_clock_error, describe_gap
+from refbank.protocol.verdict_gaps import describe_clock_error, describe_gap, unite_sessions
 from refbank.protocol.verdicts import CountQuery, VerdictFilter
 from refbank.server.verdicts.answers import describe_short_counts
 from refbank.server.verdicts.store import CountStore, StationHistory
@@ -183,6 +185,48 @@ def test_the_counts_name_a_station_that_has_stopped_reporting(is_closed):
     history = StationHistory(0, 0, sessions.VerdictNumberer(()).list_sessions(is_closed=is_closed))
     assert describe_short_counts(CountQuery(), history, 60.0) is None
     assert bool(describe_short_counts(CountQuery(), history, 600.0)) != is_closed
+
+
+def report_session(earlier_sessions, opened_at, reported_at, *, is_closed=False):
+    """Return the sessions of one report, as the collector stores them."""
+    *earlier, last = sessions.VerdictNumberer(earlier_sessions).list_sessions(is_closed=is_closed)
+    reported = [*earlier, msgspec.structs.replace(last, opened_at=opened_at)]
+    return [msgspec.structs.replace(item, reported_at=reported_at) for item in reported]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_the_counts_name_a_replaced_pc_for_the_hours_before_its_replacement(is_replaced):
+    first = report_session([], 3600.0, 4000.0)
+    second = report_session([] if is_replaced else first, 7300.0, 11_000.0)
+    history = StationHistory(0, 3, unite_sessions([*second, *first]))
+    queries = [CountQuery(), CountQuery(since=7400), CountQuery(since=10_800)]
+    queries += [CountQuery(until=3600)]
+    errors = [bool(describe_short_counts(query, history, 11_000.0)) for query in queries]
+    assert errors == [is_replaced, is_replaced, False, False]
+
+
+def test_the_counts_name_a_silent_station_whose_clock_was_once_ahead():
+    first = report_session([], 7200.0, 3600.0, is_closed=True)
+    history = StationHistory(0, 1, unite_sessions(report_session(first, 3700.0, 3800.0)))
+    assert describe_short_counts(CountQuery(), history, 3900.0) is None
+    assert "has not reported" in describe_short_counts(CountQuery(), history, 4400.0)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an offline session gets its successor's offset"
+)
+def test_a_clock_that_was_wrong_only_during_an_outage_is_named(monkeypatch):
+    now, numberer = time.time(), sessions.VerdictNumberer(())
+    numberer.record_cluster_time(now)
+    numberer.number_verdict(create_record(0, now))
+    with monkeypatch.context() as patch:
+        patch.setattr(sessions, "time", SimpleNamespace(time=lambda: now - 7200, monotonic=float))
+        numberer = sessions.VerdictNumberer(numberer.list_sessions(is_closed=True))
+        numberer.number_verdict(create_record(0, now - 7200))
+    numberer = sessions.VerdictNumberer(numberer.list_sessions(is_closed=True))
+    numberer.record_cluster_time(time.time())
+    reported = numberer.list_sessions(is_closed=False)
+    assert describe_clock_error(VerdictFilter(since=now - 600), reported)
 
 
 @pytest.mark.xfail(strict=True, reason="a full disk keeps only the verdicts that fit the reserve")

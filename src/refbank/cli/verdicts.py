@@ -120,11 +120,17 @@ def print_counts(
             "only totals by plant, and by version",
             file=sys.stderr,
         )
+    if counts.restored_at is not None:
+        print(
+            f"warning: counts from before the restore at {format_time(counts.restored_at)} may be "
+            "missing, since a backup has none; pass a later --since, or use `verdicts list`",
+            file=sys.stderr,
+        )
     for key, error in counts.station_errors.items():
         print(format_value(f"warning: the counts of {key} may be short: {error}"), file=sys.stderr)
     if counts.is_partial:
         print(_PARTIAL_WARNING, file=sys.stderr)
-    if counts.is_partial or counts.details_since is not None:
+    if counts.is_partial or counts.details_since is not None or counts.restored_at is not None:
         raise typer.Exit(1)
 
 

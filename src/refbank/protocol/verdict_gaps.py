@@ -50,6 +50,7 @@ def unite_sessions(sessions: Iterable[VerdictSession]) -> list[VerdictSession]:
             verdicts=max(ranges, key=msgspec.structs.astuple, default=None),
             is_closed=any(item.is_closed for item in pair),
             had_power_loss=any(item.had_power_loss for item in pair),
+            has_successor=any(item.has_successor for item in pair),
             clock_offsets=(min(offsets), max(offsets)) if offsets else None,
             reported_at=max(item.reported_at for item in pair),
         )

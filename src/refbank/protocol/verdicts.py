@@ -92,6 +92,7 @@ class VerdictSession(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
     verdicts: VerdictRange | None = None  # all that it has issued so far
     is_closed: bool = False
     had_power_loss: bool = False  # Its PC may have restarted while it was open.
+    has_successor: bool = False  # A later session has opened its state directory.
     # The least and the most by which its verdicts' times are ahead of the cluster's, if known.
     clock_offsets: tuple[float, float] | None = None
     reported_at: float = 0.0  # set by the collector, in the cluster's time
@@ -141,6 +142,8 @@ class VerdictCounts(msgspec.Struct, frozen=True, kw_only=True):
     # Why a station's counts may be short or in other hours, by station ID.
     station_errors: dict[str, str] = {}
     is_partial: bool = False  # No majority of the storage group has answered.
+    # Set if the query reaches before the cluster's restore, since a backup has no counts.
+    restored_at: float | None = None
 
 
 class VerdictFilter(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -21,6 +21,7 @@ from refbank.protocol.verdicts import (
     ProgressQuery,
     QueryProgress,
     QueryRequest,
+    VerdictCounts,
 )
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.requests import (
@@ -88,12 +89,18 @@ class VerdictApi:
         )
 
     async def count_verdicts(self, request: web.Request) -> web.Response:
-        query = parse_parameters(request.query, CountQuery)
-        return await self._route_request(
-            request, lambda part_type: self._counter.count_verdicts(part_type.part_type_id, query)
-        )
+        async def read_counts(part_type: PartType) -> VerdictCounts:
+            result = await self._counter.count_verdicts(part_type.part_type_id, query)
+            if restore := await self._find_restore(part_type, query):
+                return msgspec.structs.replace(result, restored_at=restore.restored_at)
+            return result
 
-    async def _find_restore(self, part_type: PartType, query: QueryRequest) -> Restore | None:
+        query = parse_parameters(request.query, CountQuery)
+        return await self._route_request(request, read_counts)
+
+    async def _find_restore(
+        self, part_type: PartType, query: QueryRequest | CountQuery
+    ) -> Restore | None:
         """Return the cluster's restore, if `query` can select verdicts from before it."""
         identity = self._node.catalog.identity
         restored_at = identity.restored_at_ms / 1000 if identity else 0.0

@@ -22,6 +22,7 @@ from refbank.protocol.verdicts import (
     StationAnswer,
     TrailExtent,
     VerdictFilter,
+    VerdictSession,
 )
 from refbank.server.verdicts.store import HOUR_LIMIT, StationHistory
 
@@ -76,14 +77,33 @@ def _describe_gap(
     return describe_gap(request, extents, sessions) or describe_clock_error(request, sessions)
 
 
+def _describe_silence(query: CountQuery, sessions: list[VerdictSession], now: float) -> str | None:
+    """Describe a session that has neither closed, nor left its tallies to a successor."""
+    for session in sorted(sessions, key=lambda item: -item.reported_at):
+        if session.is_closed or session.has_successor:
+            continue
+        if (reported_at := session.reported_at) >= (query.until or math.inf):
+            continue
+        description = f"has not reported for {(now - reported_at) / 60:.0f} minutes"
+        # Its verdicts end when another PC opens under its ID.
+        later_times = [
+            opened_at
+            for item in sessions
+            if item.reported_at > reported_at
+            and (opened_at := item.opened_at - min(item.clock_offsets or (0,))) > reported_at
+        ]
+        if not later_times:
+            if now - reported_at > _SILENCE_SECONDS:
+                return f"it {description}"
+        elif (query.since or 0) // HOUR_SECONDS * HOUR_SECONDS <= min(later_times):
+            return f"its earlier PC or state directory {description}, and has not closed"
+    return None
+
+
 def describe_short_counts(query: CountQuery, history: StationHistory, now: float) -> str | None:
     """Say why a station's counts may lack verdicts that `query` selects."""
-    if not history.sessions:
-        return None
-    last = max(history.sessions, key=lambda session: (session.reported_at, session.opened_at))
-    is_silent = not last.is_closed and now - last.reported_at > _SILENCE_SECONDS
-    if is_silent and last.reported_at < (query.until or math.inf):
-        return f"it has not reported for {(now - last.reported_at) / 60:.0f} minutes"
+    if silence := _describe_silence(query, history.sessions, now):
+        return silence
     wrong = [
         session
         for session in history.sessions

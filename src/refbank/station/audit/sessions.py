@@ -83,7 +83,8 @@ class VerdictNumberer:
     """Not thread-safe. No I/O."""
 
     def __init__(self, earlier_sessions: Sequence[VerdictSession]) -> None:
-        self._earlier, self._counter = list(earlier_sessions), TallyCounter()
+        self._earlier = [msgspec.structs.replace(s, has_successor=True) for s in earlier_sessions]
+        self._counter = TallyCounter()
         self._session_id, self._opened_at = secrets.token_hex(8), time.time()
         self._range: VerdictRange | None = None
         self._cluster_origin: float | None = None  # the cluster's time at the monotonic time 0

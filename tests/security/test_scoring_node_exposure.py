@@ -20,7 +20,7 @@ from refbank.deployment.topology import NodeSpec, create_members
 from refbank.errors import UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.config_files import ClientConfig, read_config_file
-from refbank.protocol.credentials import create_credential, sign_token
+from refbank.protocol.credentials import create_credential, read_token_claims, sign_token
 from refbank.protocol.endpoint_trust import EndpointTrust, sign_scoring_urls
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.protocol.node_tokens import Audience
@@ -61,7 +61,12 @@ def send_request(url, token=None):
 def test_a_client_that_lists_the_node_writes_without_sending_it_the_whole_token(
     shared_cluster, admin_client, published_bank, empty_part_type, role, endpoint_count
 ):
-    issued = admin_client.create_credential(role, "s1")
+    def create_current_credential():
+        """A node that has not seen every member's release yet issues the older form."""
+        issued = admin_client.create_credential(role, "s1")
+        return issued if read_token_claims(issued.token).storage_url_digests else None
+
+    issued = wait_until(create_current_credential)
     endpoints = [shared_cluster.endpoints[PLANT_INDEX], shared_cluster.endpoints[0]]
     with Client(endpoints[:endpoint_count], issued.token) as client:
         assert client.list_part_types()

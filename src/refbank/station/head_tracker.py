@@ -36,6 +36,7 @@ _REPLICA_TIMEOUT_SECONDS = 30.0  # A replica's long polls make others unnecessar
 # A plant's node that has kept its disk goes on naming a head that the storage nodes have lost.
 _CHECK_INTERVAL_SECONDS = 60.0
 _TIMEOUT_SECONDS, _CLOSING_SECONDS = 2.0, 0.5
+_MAX_EPOCH_WAIT_SECONDS = 30.0
 _MAX_HEAD_COUNT = 16  # unchecked ones, while only a plant's node is reachable
 
 logger = logging.getLogger(__name__)
@@ -245,13 +246,25 @@ class HeadTracker:
             )
         )
 
-    def _wait_for_epoch_checks(self, version: int, timeout_seconds: float) -> bool:
-        """Wait only for a check that has just begun, so that an upgrade costs no verdict."""
+    def wait_for_epoch_checks(
+        self, result: ScoreResult, is_local: bool, timeout_seconds: float
+    ) -> bool:
+        """Wait for a check that has just begun, so that an upgrade or a restore costs no verdict.
+
+        The wait ends half of `timeout_seconds` after the check's start, so that one that keeps
+        failing does not delay each part. Return whether the result's version needs no more checks.
+        """
+        version = result.version
+        if not is_local:  # A replica's epoch comes with its head.
+            cluster_id = get_cluster_id(self._binding.identity)
+            self._observe_epoch(identify_epoch(cluster_id, result.epoch, version))
         if not self._awaits_epoch_check(version):
             return True
+        seconds = min(timeout_seconds / 2, _MAX_EPOCH_WAIT_SECONDS)
         with self._changed:
-            observed_at = min(self._epochs.unchecked.values(), default=0.0)
-            seconds = min(timeout_seconds, observed_at + _TIMEOUT_SECONDS - time.monotonic())
+            observed_at = min(self._epochs.unchecked.values(), default=-math.inf)
+            deadline = observed_at + max(_TIMEOUT_SECONDS, seconds)
+            seconds = min(seconds, deadline - time.monotonic())
             self._changed.wait_for(lambda: not self._awaits_epoch_check(version), seconds)
         return not self._awaits_epoch_check(version)
 
@@ -284,10 +297,7 @@ class HeadTracker:
         """Return why no part may pass on this version: it replaces one that the cluster has lost,
         so it may have rows that the station knows to be retracted."""
         version, digest = result.version, result.digest
-        if not is_local:  # A replica's epoch comes with its head.
-            cluster_id = get_cluster_id(self._binding.identity)
-            self._observe_epoch(identify_epoch(cluster_id, result.epoch, version))
-        is_checked = self._wait_for_epoch_checks(version, timeout_seconds / 2)
+        is_checked = self.wait_for_epoch_checks(result, is_local, timeout_seconds)
         # `stable` is in the chain of the head that names it, whose removals the guard applies.
         guarded_version = max(version, self._naming_versions.get(digest, 0))
         if (

@@ -168,7 +168,9 @@ class Inspector:
                 verdict, bank.limit_timeout(options), result.digest
             )
         if verdict.outcome == "pass":
-            # The guard is first, because the poll that it waits for can reveal a recovery.
+            # The guard may need this station's own presentation of its copies.
+            self.heads.wait_for_epoch_checks(result, path == "local", options.timeout_seconds or 0)
+            # The guard is next, because the poll that it waits for can reveal a recovery.
             verdict = self._guard_pass(verdict, result, path, bank, part, options)
             if divergence := self.heads.describe_divergence(
                 result, path == "local", options.timeout_seconds or 0.0

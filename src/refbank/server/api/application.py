@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import logging
 import random
+import re
 import time
 from typing import cast
 
@@ -96,6 +97,12 @@ _SCORE_WAIT_SECONDS, _UPLOAD_WAIT_SECONDS = 0.5, 30.0  # for that memory
 
 logger = logging.getLogger(__name__)
 
+# A node of any release may read these: a local health check, and data that never changes.
+_STATELESS_PATH = re.compile(
+    r"/internal/state|/internal/part-types/[^/]+/blobs/\w+"
+    r"|/v1/part-types/[^/]+/versions/\d+/manifest"
+)
+
 
 def _authenticate_request(node: Node, request: web.Request) -> Caller:
     own_urls = list_own_urls(node.config.member, node.catalog)
@@ -116,7 +123,7 @@ def _check_cluster(node: Node, request: web.Request, credential: Credential) -> 
     """Refuse a request that is meant for another cluster, before it has any effect."""
     cluster_id = request.headers.get(CLUSTER_ID_HEADER)
     is_node = credential.role in ("node", "scorer")
-    if is_node and request.path != "/internal/state":  # That one is also a local health check.
+    if is_node and not (request.method == "GET" and _STATELESS_PATH.fullmatch(request.path)):
         node.feature_level.check_peer(credential.subject, request.headers)
     if cluster_id is None:
         if is_node and request.method != "GET":

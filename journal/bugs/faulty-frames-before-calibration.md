@@ -23,6 +23,8 @@ step. A fault in a tenth of the frames has the same measures as a good variant o
 
 **Cost.** A summary of about 2 kB for each approval until the first calibration, in format 7 of `station.sqlite`.
 
+**Later.** [Parts of larger arrays and evicted batches](unlisted-earlier-faulty-parts.md) are checked too.
+
 **Open.** Arrays have no pixels, so their dark or blurred frames still enter and pass. So do rotated frames, a first
 contributor's faults, an approved defect, slow drift, and a fault in a tenth of the calibration frames.
 

@@ -212,3 +212,42 @@ def test_a_sync_survives_a_retraction_that_empties_the_bank(line, monkeypatch):
         station.add_approved_patches(patches := line.sample_patches(5))
         line.sync_station(station)
     np.testing.assert_array_equal(line.compute_distances(patches), 0)
+
+
+def evict_all_batches(station):
+    """Keep no thinned segment either."""
+    components = station._components
+    components.reference_set.evict_segments(components.budgets.compute_disk_budget_bytes())
+    assert components.reference_set.list_array_ids() == []
+
+
+@pytest.mark.parametrize("decision", ["confirm_batch", "withdraw_batch"])
+@pytest.mark.parametrize(
+    ("part_count", "is_evicted_first"),
+    [
+        (1, False),
+        (1, True),
+        (5, False),
+        pytest.param(
+            5, True, marks=pytest.mark.xfail(strict=True, reason="only the batch has a summary")
+        ),
+    ],
+)
+def test_an_earlier_faulty_part_is_listed_until_a_person_decides(
+    line, part_count, is_evicted_first, decision
+):
+    line.publish_vectors(line.sample_patches(500))
+    parts = np.stack(line.sample_parts(part_count))
+    parts[part_count // 2] += 3
+    with line.open_station() as station:
+        station.add_approved_patches(np.stack(line.sample_parts(part_count)))
+        batch_id = station.add_approved_patches(parts)
+        line.settle_stations(station)
+        if is_evicted_first:
+            evict_all_batches(station)
+        station.calibrate_threshold(line.sample_parts(19), 0.05)
+        assert station.get_state().unconfirmed_batch_ids == [batch_id]
+        evict_all_batches(station)
+        assert station.get_state().unconfirmed_batch_ids == [batch_id]
+        getattr(station, decision)(batch_id)
+        assert station.get_state().unconfirmed_batch_ids == []

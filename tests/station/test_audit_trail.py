@@ -204,3 +204,24 @@ def test_corrupt_file_is_kept_and_replaced(tmp_path, clientless_line):
     clientless_line.wait_until(lambda: list(tmp_path.glob("audit-corrupt-*.sqlite")))
     audit.close()
     assert store.read_records(tmp_path / store.AUDIT_FILE_NAME, None, 9) == [create_record(1)]
+
+
+@pytest.mark.xfail(strict=True, reason="only the rows of a few unusual patches are recorded")
+def test_a_record_names_the_approved_defect_of_a_patch_that_is_not_unusual(line):
+    line.create_part_type(capacity=1000)
+    patches = line.sample_patches(700)
+    defect = np.full((1, line.DIMENSION), 0.5, np.float32) * (np.arange(line.DIMENSION) < 2)
+    patches = patches[np.linalg.norm(patches - defect, axis=1) > 0.25]
+    line.publish_vectors(patches[:300])
+    parts = [line.sample_patches(400) for _ in range(20)]
+    parts = [part[np.linalg.norm(part - defect, axis=1) > 0.25][:100] for part in parts]
+    with line.open_station() as station:
+        station.calibrate_threshold(parts[:19], 0.05)
+        part = np.concatenate([defect, patches[:99] + 0.001])
+        outcomes = [station.inspect_part(part).outcome]
+        version = line.publish_vectors(defect)
+        wait_until(lambda: station.inspect_part(part).version == version)
+        verdict = station.inspect_part(part, part_id="A-1042")
+        (record,) = station.list_verdicts("A-1042")
+    np.testing.assert_equal([*outcomes, verdict.outcome], ["fail", "pass"])
+    assert verdict.vector_ids[0] in (record.nearest_vector_id, *record.covering_vector_ids)

@@ -112,7 +112,8 @@ PRAGMA user_version = 6;
 COMMIT;
 """
 # `segment_digests` outlasts the eviction of a segment. `unchecked_batches` has the summaries of the
-# batches that were approved without a calibration. For the others, see evicted_covers.py.
+# batches that were approved without a calibration, and `listed_batches` those that it has listed,
+# which stay unconfirmed after their eviction. For the others, see evicted_covers.py.
 _SEVENTH_SCHEMA = """
 BEGIN;
 CREATE TABLE segment_digests (
@@ -120,6 +121,7 @@ CREATE TABLE segment_digests (
 INSERT OR IGNORE INTO segment_digests
     SELECT substr(digest, 1, 32), batch_id FROM segments JOIN arrays USING (array_id);
 CREATE TABLE unchecked_batches (batch_id INTEGER PRIMARY KEY, encoded BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS listed_batches (batch_id INTEGER PRIMARY KEY);
 CREATE TABLE IF NOT EXISTS thinned_segments (
     array_id INTEGER PRIMARY KEY, byte_count INTEGER NOT NULL, data BLOB);
 CREATE TABLE IF NOT EXISTS evicted_covers (

@@ -38,9 +38,17 @@ _EARLIER_BATCH_REASON = (
 )
 _MIN_EARLIER_COUNT = 9  # of equal size, from which an uncalibrated station knows the usual spread
 
-_StoredSummary = tuple[bytes, float, int, ImageMeasures | None]  # the fields of a PartSummary
-
 logger = logging.getLogger(__name__)
+
+
+class _StoredSummary(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of a batch's PartSummary, and the shape of its array."""
+
+    mean: bytes
+    spread: float
+    patch_count: int
+    image: ImageMeasures | None
+    shape: tuple[int, ...] = ()
 
 
 def _compute_digest(array: NDArray[Any], part_id: str | None) -> bytes:
@@ -96,7 +104,8 @@ class Approvals:
             if digest:
                 self._database.insert_row("batch_digests", batch_id, digest)
             if model is None:
-                reasons = self._compare_with_earlier_batches(batch_id, summarize_part(rows, image))
+                summary = summarize_part(rows, image)
+                reasons = self._compare_with_earlier_batches(batch_id, summary, array.shape)
             else:
                 reasons = self._check_parts(batch_id, rows, array.shape, image, model)
             repeated_ids = self._reference_set.list_repeated_batch_ids(batch_id)
@@ -122,11 +131,8 @@ class Approvals:
         reasons = {}
         with self._database.open_transaction():
             for batch_id, encoded in self._database.run_query("SELECT * FROM unchecked_batches"):
-                mean, spread, count, image = msgspec.msgpack.decode(encoded, type=_StoredSummary)
-                summary = PartSummary(np.frombuffer(mean, "<f8"), spread, count, image)
-                shape = count, len(summary.mean)
-                is_one_part = shape == (self._find_patch_count(shape, model), len(model.center))
-                if is_one_part and (difference := model.find_difference(summary)):
+                stored = msgspec.msgpack.decode(encoded, type=_StoredSummary)
+                if difference := self._find_earlier_difference(batch_id, stored, model):
                     reason = _EARLIER_BATCH_REASON + difference
                     if self._reference_set.require_confirmation(batch_id, reason, may_be_sent=True):
                         reasons[batch_id] = reason
@@ -134,6 +140,25 @@ class Approvals:
                     "DELETE FROM unchecked_batches WHERE batch_id = ?", batch_id
                 )
         self._report_unconfirmed(reasons)
+
+    def _find_earlier_difference(
+        self, batch_id: int, stored: _StoredSummary, model: PartModel
+    ) -> str | None:
+        """A batch of several parts is checked part by part, unless it is partly evicted."""
+        mean = np.frombuffer(stored.mean, "<f8")
+        count = self._find_patch_count(stored.shape or (stored.patch_count, len(mean)), model)
+        if count is None or len(mean) != len(model.center):
+            return None
+        if count == stored.patch_count:
+            return model.find_difference(PartSummary(mean, stored.spread, count, stored.image))
+        arrays = [rows for _, rows in self._reference_set.read_all_patches([batch_id])]
+        if sum(map(len, arrays)) == stored.patch_count:
+            for index, part in enumerate(
+                np.concatenate(arrays[::-1]).reshape(-1, count, len(mean))
+            ):
+                if difference := model.find_difference(summarize_part(part)):
+                    return f"in part {index}, {difference}"
+        return None
 
     def _find_patch_count(self, shape: tuple[int, ...], model: PartModel | None) -> int | None:
         """Return that of each part in an array of `shape`, or None if it is not whole parts."""
@@ -157,14 +182,17 @@ class Approvals:
                         return batch_id
         return None
 
-    def _compare_with_earlier_batches(self, batch_id: int, summary: PartSummary) -> dict[int, str]:
+    def _compare_with_earlier_batches(
+        self, batch_id: int, summary: PartSummary, shape: tuple[int, ...]
+    ) -> dict[int, str]:
         """Without a calibration, a batch may be any variant, so few faults make it wait.
 
         Those are a blank frame, and an image of rare exposure or sharpness. Such images stop
         waiting once they are a tenth of the recent ones.
         """
         count = summary.patch_count
-        stored = summary.mean.astype("<f8").tobytes(), summary.spread, count, summary.image
+        mean = summary.mean.astype("<f8").tobytes()
+        stored = _StoredSummary(mean, summary.spread, count, summary.image, shape)
         self._database.insert_row("unchecked_batches", batch_id, msgspec.msgpack.encode(stored))
         spreads = [item.spread for item in self._earlier_batches if item.patch_count == count]
         if len(spreads) >= _MIN_EARLIER_COUNT and is_blank(summary, statistics.median(spreads)):

@@ -44,6 +44,13 @@ _SEGMENT_DIGESTS_QUERY = (
     "SELECT substr(digest, 1, 32) AS digest, batch_id FROM segments JOIN arrays USING (array_id) "
     "WHERE batch_id = ?"
 )
+_IS_EVICTED = (
+    "batch_id NOT IN (SELECT batch_id FROM segments "
+    "WHERE array_id NOT IN (SELECT array_id FROM thinned_segments))"
+)
+# Of the disk budget. Until the first calibration, the oldest evicted batches keep their summaries.
+_UNCHECKED_SHARE, _MAX_UNCHECKED_BYTES = 1 / 32, 16 * 2**20
+_IS_NOT_QUARANTINED = "batch_id NOT IN (SELECT batch_id FROM batches WHERE is_quarantined)"
 _MAX_BATCH_ID_GAP = 10**9
 _MIN_CLOCK_MILLISECONDS = 1_767_225_600_000  # A clock before 2026 has been reset.
 
@@ -284,11 +291,13 @@ class ReferenceSet:
                 "DELETE FROM batches "
                 "WHERE NOT is_quarantined AND batch_id NOT IN (SELECT batch_id FROM segments)"
             )
-            for table in ("batch_digests", "unchecked_batches"):
-                database.run_query(
-                    f"DELETE FROM {table} WHERE batch_id NOT IN (SELECT batch_id FROM segments "
-                    "WHERE array_id NOT IN (SELECT array_id FROM thinned_segments))"
-                )
+            database.run_query(f"DELETE FROM batch_digests WHERE {_IS_EVICTED}")
+            database.run_query(
+                "DELETE FROM unchecked_batches WHERE batch_id IN (SELECT batch_id FROM ("
+                "SELECT batch_id, total(length(encoded)) OVER (ORDER BY batch_id) AS byte_count "
+                f"FROM unchecked_batches WHERE {_IS_EVICTED}) WHERE byte_count > ?)",
+                min(_UNCHECKED_SHARE * budget_bytes, _MAX_UNCHECKED_BYTES),
+            )
             return database.count_used_bytes() <= limit_bytes
 
     def _find_unrepresented(
@@ -496,18 +505,25 @@ class ReferenceSet:
     def require_confirmation(self, batch_id: int, reason: str, may_be_sent: bool = False) -> bool:
         """Return False if the batch is waiting or confirmed, or summarized unless `may_be_sent`."""
         with self._database.open_transaction():
+            if may_be_sent:
+                statement = "INSERT OR IGNORE INTO listed_batches VALUES (?)"
+                self._database.run_query(statement, batch_id)
             self._database.run_query(
-                "INSERT OR IGNORE INTO confirmations SELECT batch_id, ?, FALSE FROM segments "
-                "WHERE batch_id = ? AND (residual_radius IS NULL OR ?)",
+                "INSERT OR IGNORE INTO confirmations SELECT batch_id, ?, FALSE FROM ("
+                "SELECT batch_id FROM segments WHERE residual_radius IS NULL "
+                "UNION ALL SELECT batch_id FROM listed_batches) WHERE batch_id = ?",
                 reason,
                 batch_id,
-                may_be_sent,
             )
             return bool(self._database.run_query("SELECT changes()")[0][0])
 
     def list_unconfirmed_batches(self) -> dict[int, str]:
         """Return the reason by batch ID."""
-        statement = "SELECT batch_id, reason FROM unconfirmed_batches ORDER BY batch_id"
+        statement = (
+            "SELECT batch_id, reason FROM unconfirmed_batches UNION "
+            "SELECT batch_id, reason FROM listed_batches JOIN confirmations USING (batch_id) "
+            f"WHERE NOT is_confirmed AND {_IS_NOT_QUARANTINED} ORDER BY batch_id"
+        )
         return dict(self._database.run_query(statement))
 
     def confirm_batch(self, batch_id: int) -> None:
@@ -516,10 +532,12 @@ class ReferenceSet:
                 raise InvalidInputError(
                     f"batch_id={batch_id} is quarantined; approve its patches again to share them"
                 )
+            is_unconfirmed = batch_id in list(self.list_unconfirmed_batches())
             if batch_id in self.evicted_covers.list_uncovered_batch_ids():
                 self.evicted_covers.dismiss_batch(int(batch_id))
-                return
-            if batch_id not in self.list_batch_ids():
+                if not is_unconfirmed:
+                    return
+            if not is_unconfirmed and batch_id not in self.list_batch_ids():
                 raise NotFoundError(f"the station stores no batch with batch_id={batch_id!r}")
             self._database.run_query(
                 "INSERT INTO confirmations VALUES (?, '', TRUE) "

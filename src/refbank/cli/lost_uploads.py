@@ -58,12 +58,16 @@ class LostUploads:
         """Call it last, if no contribution has matched: the stored selection hides a mistake."""
         if (pattern := self._selection.station_pattern) is None:
             return
-        if not any(fnmatch.fnmatchcase(key, pattern) for key in self._iterate_known_stations()):
-            raise NotFoundError(
-                f"nothing is retracted: no contribution, orphan or known station matches "
-                f"station_id={pattern!r}. If it is correct, its lost uploads are retracted when "
-                "they return"
-            )
+        if any(fnmatch.fnmatchcase(key, pattern) for key in self._iterate_known_stations()):
+            return
+        message = (
+            "nothing is retracted yet: no contribution, orphan or known station matches "
+            f"station_id={pattern!r}. If it is correct, its lost uploads are retracted when they "
+            "return"
+        )
+        if self._selection.station_id is not None:
+            raise NotFoundError(message)
+        print(f"warning: {message}", file=sys.stderr)  # A wildcard also selects unknown stations.
 
     def retract_uploads(self, reason: str) -> list[ContributionRecord]:
         """Return the matching contributions that have returned since the listing."""

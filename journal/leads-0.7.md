@@ -32,3 +32,14 @@ Independent testers read these in the code, or saw them once. Nobody has reprodu
 - `cluster down` on a renamed directory stops nothing and exits 0.
 - `credential list` shows tokens as valid that a rotation has ended.
 - One upload of 3,000 tiny rows into a bank of very mixed magnitudes took 69 s on busy cores.
+- A stream of audit entries kept a version from committing for over 40 drafts, since `RecordSet._add_batch` ignores the tail's
+  lock. A deletion also stalls at about 25 entries a second.
+- The store of verdict counts, up to 4 GiB, is outside the disk account.
+- test_verdict_durability.py resends a last report, which a station sends once, so it would miss a loss on a slow disk.
+
+## Restores
+
+- `retract --station-id` without a part type stores no selection for a lost part type that is created later.
+- A station service that starts before its lost part type is created never opens it, and so never presents its copies.
+- `orphans restore` bypasses the wait for copies in a part type without versions.
+- A lasting error in `apply_union` leaves the awaited nodes unset, and the waiver is then refused for all part types.

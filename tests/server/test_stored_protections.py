@@ -144,11 +144,11 @@ async def test_an_empty_stable_protects_no_defect_that_was_missed_before(
     def build_timed_draft(*arguments, **options):
         return build_draft(*arguments[:7], time.time(), *arguments[8:], **options)
 
-    async def score_bank(part_type, query, patches, *arguments):
+    async def score_bank(part_type, query, patches, *arguments, **options):
         if query.without_removed_rows and query.version == 1:
             count = len(patches)
             return ScoreResult(1, "", np.full(count, np.inf), np.full(count, -1))
-        return await original(part_type, query, patches, *arguments)
+        return await original(part_type, query, patches, *arguments, **options)
 
     monkeypatch.setattr("tests.server.gate_plant.build_draft", build_timed_draft)
     original, plant.gate._scoring.score_bank = plant.gate._scoring.score_bank, score_bank

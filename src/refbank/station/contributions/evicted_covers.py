@@ -22,7 +22,10 @@ _THINNED_SHARE = 1 / 4  # of the disk budget
 _MAX_THINNED_COUNT = 20_000  # of segments, each of which every sync reads
 _BUDGET_BYTES_PER_COVER = 512  # The covers take about a sixteenth of the budget at most.
 _MAX_COVER_COUNT = 4_000_000
-_IS_REPRESENTED = "array_id IN (SELECT array_id FROM segments)"
+_IS_REPRESENTED = (  # No sync sends the patches of a quarantined batch.
+    "EXISTS (SELECT 1 FROM segments JOIN batches USING (batch_id) "
+    "WHERE segments.array_id = evicted_covers.array_id AND NOT is_quarantined)"
+)
 
 
 class EvictedCovers:
@@ -45,6 +48,15 @@ class EvictedCovers:
             "REPLACE INTO evicted_covers SELECT value, ?, ? FROM json_each(?) WHERE value >= 0",
             batch_id,
             array_id,
+            msgspec.json.encode(vector_ids.tolist()).decode(),
+        )
+
+    def update_batch_ids(self, vector_ids: VectorIds, batch_id: int) -> None:
+        """Record that `batch_id` is the last to rely on those covers, and on their segments."""
+        self._run_query(
+            "UPDATE evicted_covers SET batch_id = ? "
+            "WHERE vector_id IN (SELECT value FROM json_each(?))",
+            batch_id,
             msgspec.json.encode(vector_ids.tolist()).decode(),
         )
 

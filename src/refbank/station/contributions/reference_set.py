@@ -318,6 +318,8 @@ class ReferenceSet:
         indices, cover_ids = self._find_unrepresented(segment, threshold)
         count = min(len(indices), int(_MAX_KEPT_SHARE * len(segment.coverage)), _MAX_KEPT_COUNT)
         patches = self.read_patches(array_id, indices) if count else None
+        withheld_cover_ids = segment.coverage["vector_id"][segment.find_withheld()]
+        self.evicted_covers.update_batch_ids(withheld_cover_ids, segment.batch_id)
         self._delete_segment(array_id)
         self.evicted_covers.add_covers(cover_ids, segment.batch_id, array_id)
         if patches is None:

@@ -15,6 +15,10 @@ call is skipped too. The gate still compares each part with `stable` during a se
 judged with those rows, and fails also if it was itself in the bank. An empty `stable` adds no protection for a part that
 is older than it. A newer part has had no judgment, so it still blocks, as before the first version.
 
+**A wrong first fix** exempted older parts on every empty `stable`. After a restore that has lost all versions, a resent
+defect then passed the gate, as `test_resends_are_not_promoted_if_a_protected_part_type_has_lost_all_versions` showed. Now
+only a version that the newest retraction has emptied counts.
+
 **Cost.** None in speed or format. After a retraction of everything, a missed defect of which only some patches were in
 the bank stays unprotected, and `defects_unprotected` lists it. If `stable` is empty while the last node of 0.6.0 is
 upgraded, the parts that 0.6.0 detected earlier have no stored protection, and do not block the rebuilt bank.

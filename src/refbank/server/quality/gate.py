@@ -220,7 +220,10 @@ class _Comparison:
         protected = [(part, blob) for part, blob in inputs.defective if is_protected(part)]
         others = [(part, blob) for part, blob in inputs.defective if not is_protected(part)]
         stable = self._stable.manifest
-        if stable.row_count == 0 and stable.version > 0 and _can_store_protections(self._archive):
+        # A disaster also empties `stable`, but may have lost the protections with the versions.
+        is_retraction = 0 < stable.version == self._archive.store.history.retracted_version
+        is_emptied = is_retraction and stable.row_count == 0 < stable.vector_count
+        if is_emptied and _can_store_protections(self._archive):
             # Every part fails on an empty bank, but an earlier `stable` has missed the older ones.
             others = [pair for pair in others if inputs.added_times[pair[1]] >= stable.created_at]
         if not inputs.good:

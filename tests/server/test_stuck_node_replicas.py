@@ -85,6 +85,6 @@ async def test_gateway_below_a_retraction_uses_the_route(
     )
     service.find_route = AsyncMock()
     scorer = await service._select_scorer(
-        view.catalog.part_types["door"], ScoreQuery(version=named_version)
+        view.catalog.part_types["door"], ScoreQuery(version=named_version), is_storage_only=False
     )
     assert isinstance(scorer, FanOut) == uses_route

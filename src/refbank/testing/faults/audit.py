@@ -22,6 +22,7 @@ from refbank.testing.faults.review_load import approve_healthy_uploads
 from refbank.testing.faults.station_load import PlantDirectory
 from refbank.testing.history import HistoryWriter, RecordingClient, events
 from refbank.testing.history.model import list_versions
+from refbank.testing.upgrade.load import approve_held_upload
 
 # Far below the 900 s of P5, since the workload's merges take about a second.
 LIVENESS_TIMEOUT_SECONDS = 180.0
@@ -78,8 +79,11 @@ def publish_probe(
         except ReviewQuotaError:  # The node's disk is nearly full.
             receipt = submit(skip_review=True)
         except HeldForReviewError as error:
-            receipt = client.approve_contribution(
-                part_type.name, error.contribution_id, timeout_seconds=LIVENESS_TIMEOUT_SECONDS
+            receipt = approve_held_upload(
+                client,
+                part_type.name,
+                error.contribution_id,
+                timeout_seconds=LIVENESS_TIMEOUT_SECONDS,
             )
         version = client.wait_until_published(receipt, LIVENESS_TIMEOUT_SECONDS)
         patches = vectors[:_MAX_PROBE_PATCH_COUNT]

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from refbank.client.calls.ledger import UPLOAD_TIMEOUT_SECONDS
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.ledger import Receipt
 from refbank.station import Station
@@ -19,6 +20,7 @@ from refbank.testing.faults.audit import LIVENESS_TIMEOUT_SECONDS
 from refbank.testing.faults.part_types import INSPECTED
 from refbank.testing.faults.testbed import FaultTestbed
 from refbank.testing.history import RecordingClient
+from refbank.testing.upgrade.load import approve_held_upload
 from refbank.vectors import Vectors
 
 _DEFECT_NORM = 100.0  # far from every other vector of the workload
@@ -51,7 +53,12 @@ def _sync_until_sent(client: RecordingClient, station: Station) -> list[Receipt]
         state = station.get_state()
         for upload in state.held_uploads:
             if upload.is_stored:
-                client.approve_contribution(INSPECTED.name, upload.contribution_id)
+                approve_held_upload(
+                    client,
+                    INSPECTED.name,
+                    upload.contribution_id,
+                    timeout_seconds=UPLOAD_TIMEOUT_SECONDS,
+                )
         if not (state.held_uploads or state.last_sync_error):
             return receipts
     raise audit.PromiseError(

@@ -12,6 +12,7 @@ from refbank.testing.faults.part_types import INSPECTED
 from refbank.testing.faults.review_load import sample_faulty_vectors
 from refbank.testing.faults.testbed import FaultTestbed
 from refbank.testing.history.events import FAULTY_SUFFIX
+from refbank.testing.upgrade.load import approve_held_upload
 
 _TIMEOUT_SECONDS = audit.LIVENESS_TIMEOUT_SECONDS
 
@@ -41,8 +42,8 @@ def break_camera(testbed: FaultTestbed) -> None:
             raise audit.PromiseError("screening", f"{held} are held; expected two summaries")
         approved_id, rejected_id = (item.contribution_id for item in held)
         client.reject_contribution(INSPECTED.name, rejected_id, timeout_seconds=_TIMEOUT_SECONDS)
-        receipt = client.approve_contribution(
-            INSPECTED.name, approved_id, timeout_seconds=_TIMEOUT_SECONDS
+        receipt = approve_held_upload(
+            client, INSPECTED.name, approved_id, timeout_seconds=_TIMEOUT_SECONDS
         )
         testbed.start_nodes(stopped_nodes)
         client.wait_until_published(receipt, _TIMEOUT_SECONDS)

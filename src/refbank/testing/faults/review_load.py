@@ -15,6 +15,7 @@ from refbank.testing.faults.part_types import PART_TYPES, SUMMARY_PART_TYPES, Wo
 from refbank.testing.faults.summary_load import CALL_TIMEOUT_SECONDS, Upload
 from refbank.testing.history import RecordingClient
 from refbank.testing.history.events import FAULTY_SUFFIX, compute_rows_digest
+from refbank.testing.upgrade.load import approve_held_upload
 from refbank.vectors import Vectors
 
 _ROW_COUNT = 100
@@ -35,8 +36,8 @@ def approve_healthy_uploads(
     with contextlib.suppress(NotFoundError):  # A restore can remove the part type or an upload.
         held = client.list_held_contributions(part_type.name, timeout_seconds=timeout_seconds)
         return [
-            client.approve_contribution(
-                part_type.name, item.contribution_id, timeout_seconds=timeout_seconds
+            approve_held_upload(
+                client, part_type.name, item.contribution_id, timeout_seconds=timeout_seconds
             )
             for item in held
             if not item.station_id.endswith(FAULTY_SUFFIX)

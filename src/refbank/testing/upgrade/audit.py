@@ -23,6 +23,7 @@ from refbank.testing.upgrade.load import (
     Rejection,
     Removal,
     Upload,
+    approve_held_upload,
     read_head_version,
     sample_inspected_part,
     sample_part,
@@ -63,8 +64,8 @@ class UpgradeAudit:
                     hold.upload.send_rows(self._client)
                     yield f"{hold} was acknowledged after its rejection"
             elif not is_decided:
-                receipt = self._client.approve_contribution(
-                    PART_TYPE, hold.contribution_id, timeout_seconds=TIMEOUT_SECONDS
+                receipt = approve_held_upload(
+                    self._client, PART_TYPE, hold.contribution_id, timeout_seconds=TIMEOUT_SECONDS
                 )
                 head_version = read_head_version(self._client)
                 self._acknowledgements.append(Acknowledgement(receipt, head_version, hold.upload))

@@ -24,7 +24,7 @@ from threadpoolctl import threadpool_limits
 
 import refbank
 from refbank import Client, Station
-from refbank.errors import ContributionRejectedError, HeldForReviewError
+from refbank.errors import ConflictError, ContributionRejectedError, HeldForReviewError
 from refbank.protocol.config_files import ClientConfig, read_config_file
 from refbank.protocol.ledger import Receipt
 from refbank.protocol.withdrawals import RowSelection
@@ -41,6 +41,7 @@ _SEED_UPLOAD_ROW_COUNT = 50_000
 _CALIBRATION_PART_COUNT = 19
 _PERMANENT_PART_INDEX = 20  # The bank gets it first, and nobody removes it.
 _INSPECTED_PART_COUNT = 10
+_MAX_NEW_REASON_COUNT = 4  # Each needs another removal between two approvals.
 _WITHDRAWN_ROW_INDICES = (1, 5)
 _REASON = "upgrade check"
 with threadpool_limits(1):  # The audit needs the same bits, and BLAS rounds by its thread count.
@@ -137,6 +138,22 @@ def _print_event(event: Event) -> None:
     os.write(sys.stdout.fileno(), msgspec.json.encode(event) + b"\n")
 
 
+def approve_held_upload(
+    client: Client, part_type: str, contribution_id: str, *, timeout_seconds: float
+) -> Receipt:
+    """Approve again if the cluster asks for it, because a later removal resembles the upload."""
+    approve = functools.partial(
+        client.approve_contribution, part_type, contribution_id, timeout_seconds=timeout_seconds
+    )
+    for _ in range(_MAX_NEW_REASON_COUNT):
+        try:
+            return approve()
+        except ConflictError as error:
+            if "stays held for a new reason" not in str(error):
+                raise
+    return approve()
+
+
 def read_head_version(client: Client) -> int:
     return client.get_manifest(PART_TYPE, timeout_seconds=TIMEOUT_SECONDS).version
 
@@ -207,8 +224,11 @@ class StationLoad:
         for item in self._administrator.list_held_contributions(
             PART_TYPE, station_pattern=self._station.station_id, timeout_seconds=TIMEOUT_SECONDS
         ):
-            self._administrator.approve_contribution(
-                PART_TYPE, item.contribution_id, timeout_seconds=TIMEOUT_SECONDS
+            approve_held_upload(
+                self._administrator,
+                PART_TYPE,
+                item.contribution_id,
+                timeout_seconds=TIMEOUT_SECONDS,
             )
 
     def contribute_parts(self) -> None:
@@ -260,8 +280,8 @@ class AdministratorLoad:
         _print_event(Removal(upload.part_index, rows.row_indices, read_head_version(self._client)))
 
     def _approve_upload(self, upload: Upload, contribution_id: str) -> None:
-        receipt = self._client.approve_contribution(
-            PART_TYPE, contribution_id, timeout_seconds=TIMEOUT_SECONDS
+        receipt = approve_held_upload(
+            self._client, PART_TYPE, contribution_id, timeout_seconds=TIMEOUT_SECONDS
         )
         self._record_receipt(upload, receipt)
 

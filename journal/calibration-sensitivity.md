@@ -43,3 +43,10 @@ plates in s / q. So do overlapping kinds, and features of two dimensions. Two te
 `tests/station/test_young_bank.py` are expected to fail; a third now passes.
 
 **Cost.** One search of 256 patches in each explicit calibration, and in each recalibration on a young bank.
+
+## A false refusal
+
+The scripts for D1 and D7 calibrate on 99 images of a gray surface with sensor noise, against 40 approved ones. One such
+healthy bank had a threshold of 0.086, and its shuffled patches scored 0.081, so both scripts were refused. The check now
+applies only below 50 parts, or on a full bank. With more parts a missing kind recurs, which the other rules see. The
+figures above were not measured again, and such a surface can still be refused with fewer parts.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from refbank import errors
+from refbank.errors import InvalidInputError
 from refbank.simulation.mixture import DIMENSION, Mixture
 from refbank.station.state_files import read_state_file, write_state_file
 
@@ -316,3 +317,15 @@ def test_a_repeatable_line_calibrates(line, noise, camera_offset):
     line.publish_vectors(np.concatenate(parts[99:]))
     with line.open_station() as station:
         assert station.calibrate_threshold(parts[:99] + camera_offset).has_young_bank is False
+
+
+def test_shuffled_patches_refuse_no_calibration_of_many_parts_on_a_growing_bank(line, monkeypatch):
+    monkeypatch.setattr(
+        "refbank.station.calibration.held_out_parts.is_threshold_insensitive", lambda *_: True
+    )
+    line.create_part_type(capacity=10_000)
+    line.publish_vectors(line.sample_patches(3000))
+    with line.open_station() as station:
+        with pytest.raises(InvalidInputError, match="too young"):
+            station.calibrate_threshold(line.sample_parts(19), 0.05)
+        assert station.calibrate_threshold(line.sample_parts(99)).threshold > 0

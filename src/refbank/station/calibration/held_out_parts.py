@@ -50,6 +50,8 @@ _SAMPLE_PATCHES_PER_PART = 4
 _NEGLIGIBLE_EXCESS = 0.02
 _MAX_COPY_DISTANCE = 0.3  # between the patches of two images of one part, in median bank distances
 _MANIFEST_TIMEOUT_SECONDS = 5.0
+# Among so many parts a missing kind of patch recurs, and shuffled patches only add false refusals.
+_MIN_RECURRING_PART_COUNT = 50
 _MIN_COMMON_PART_COUNT = 3  # One or two parts may be images of a defect.
 
 logger = logging.getLogger(__name__)
@@ -259,14 +261,17 @@ class HeldOutParts:
         self.are_copies = has_too_few_images(included_parts, self._bounds, read_rows)
         if self.are_copies or self._has_blank_threshold_part():
             return True
-        if self._exclude_outliers:  # Otherwise the caller has accepted the highest scores.
+        is_full = functools.cache(lambda: _is_full(bank, version))
+        # Without `_exclude_outliers`, the caller has accepted the highest scores.
+        if self._exclude_outliers and (
+            len(included_parts) < _MIN_RECURRING_PART_COUNT or is_full()
+        ):
             row_indices = np.concatenate(included_parts)
             novel = bank.score_background_patches(
                 create_novel_patches(row_indices, read_rows), version
             )
             if is_threshold_insensitive(threshold, self._bounds[row_indices], novel.distances):
                 return True
-        is_full = functools.cache(lambda: _is_full(bank, version))
         parts = self._select_distinct_parts(np.flatnonzero(~self._find_unlike_parts()))
         indices, other_indices = select_farthest_patches(parts, self._bounds)
         rows = self._reader.read_rows(indices)

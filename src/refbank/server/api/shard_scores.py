@@ -197,7 +197,7 @@ class _Session(FrameConnection):
             self._send_outcome,
         )
         job.receive_seconds = job.created_at - self.first_bytes_at
-        self.workers.submit_job(job)
+        self._node.scoring.submit_job(job, part_type, len(set(request.shards)), options)
         self._pending = job
 
     def _send_outcome(self, job: SearchJob, outcome: ScoreResult | RefbankError) -> None:

@@ -30,6 +30,7 @@ from refbank.server.distribution.removal_marks import GuardState
 from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.dispatchers import Dispatchers
 from refbank.server.scoring.host import ShardHost
+from refbank.server.scoring.offered_load import OfferedLoads
 from refbank.server.scoring.phases import record_phases
 from refbank.server.scoring.placement import Placement
 from refbank.server.scoring.searches import Scores, SearchJob
@@ -104,6 +105,7 @@ class ScoringService:
         self.placement, self.workers = placement, workers
         self.dispatchers = Dispatchers(workers.thread_count, workers.record_inflow)
         self.statistics = ScoringStatistics()
+        self.offered_loads = OfferedLoads()
         self._health = NodeHealth(transport)
         self._fan_outs: dict[tuple[str, bool], FanOut] = {}  # by part type and `is_storage_only`
 
@@ -115,6 +117,30 @@ class ScoringService:
     def stop(self) -> None:
         self.workers.stop()
         self.dispatchers.stop()
+
+    def get_link_bytes_per_second(self) -> float | None:
+        """Return the rate of parts when they last saturated the link, or None if it is unknown."""
+        return None
+
+    def submit_job(
+        self, job: SearchJob, part_type: PartType, shard_count: int, options: CallOptions
+    ) -> None:
+        """Raise OverloadedError if the queue is full."""
+        is_admitted = False
+        try:
+            self.workers.submit_job(job)
+            is_admitted = True
+        finally:
+            if options.priority == "live" and options.caller is not None:
+                self.offered_loads.record_attempt(
+                    part_type.name,
+                    options.caller,
+                    shard_count / part_type.shard_count if job.upper_bounds is None else 0.0,
+                    job.patches.nbytes,
+                    job.created_at,
+                    offered_count=1,
+                    is_admitted=is_admitted,
+                )
 
     async def supervise_threads(self) -> None:
         """Call it periodically."""
@@ -260,7 +286,7 @@ class ScoringService:
             dispatcher,
             deliver_result,
         )
-        self.workers.submit_job(job)
+        self.submit_job(job, part_type, len(shards), options)
         try:
             outcome = await asyncio.wrap_future(future)
         except asyncio.CancelledError:

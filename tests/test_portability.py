@@ -15,7 +15,7 @@ import pytest
 from refbank.cli.main import COMMANDS, POSIX_COMMANDS, main
 from refbank.concurrency import run_coroutine
 from refbank.errors import ConflictError
-from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
+from refbank.protocol.link_pacing import LinkPacer
 from refbank.storage.blob_files import BlobFile
 from refbank.storage.blobs import BlobStore
 from refbank.system import files
@@ -82,11 +82,13 @@ def test_pacer_survives_a_connection_that_its_event_loop_has_closed():
     async def close_connection():
         with socket.create_server(("127.0.0.1", 0)) as server:
             _, writer = await asyncio.open_connection(*server.getsockname())
-            pacer = LinkPacer(writer.get_extra_info("socket"), "host", BaseDelays())
-            writer.close()
-            await writer.wait_closed()
-        assert pacer.adjust_rate() > 0
-        pacer.close()
+            pacer, connection = LinkPacer(), writer.get_extra_info("socket")
+            with pacer.pace_socket(connection):
+                writer.close()
+                await writer.wait_closed()
+                pacer._sample_links()
+        with pacer.pace_socket(connection):
+            assert not pacer._active_links
 
     run_coroutine(close_connection())
 

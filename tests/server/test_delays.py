@@ -1,10 +1,7 @@
 """A node counts as slow only if a majority of its group is much faster."""
 
-import asyncio
-
 import pytest
 
-from refbank.server.archive.transfer_turns import TransferTurns
 from refbank.server.cluster.delays import DelayMonitor, compute_max_delay
 
 
@@ -33,23 +30,3 @@ def test_a_delay_counts_once_it_repeats_and_is_remembered_for_a_while():
         delays.append(monitor.get_delay_seconds(now))
     assert delays == [0, 0, 0, 0, 0.25, 0.25]
     assert monitor.get_delay_seconds(60) == 0
-
-
-@pytest.mark.timeout(60)
-async def test_large_transfers_take_turns_only_while_the_link_is_congested():
-    is_congested, started, may_end = True, [], asyncio.Event()
-    turns = TransferTurns(lambda: is_congested)
-
-    async def run_transfer(index):
-        async with turns.take_turn():
-            started.append(index)
-            await may_end.wait()
-
-    tasks = [asyncio.create_task(run_transfer(index)) for index in range(3)]
-    await asyncio.sleep(0)
-    assert started == [0]
-    is_congested = False
-    while len(started) < 3:
-        await asyncio.sleep(0.05)
-    may_end.set()
-    await asyncio.gather(*tasks)

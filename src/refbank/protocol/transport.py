@@ -28,6 +28,7 @@ from refbank.protocol.identity import (
     read_cluster_header,
     verify_identity,
 )
+from refbank.protocol.link_pacing import LinkPacer
 from refbank.protocol.messages import NO_QUORUM_HEADER, ErrorResponse
 from refbank.protocol.stream_pool import (
     IDLE_SECONDS,
@@ -53,6 +54,7 @@ _KEEPALIVE_OPTIONS = {
     "TCP_USER_TIMEOUT": 24_000,  # milliseconds; TCP sends no probe while data is unacknowledged
 }
 _PROGRESS_BYTES = 2**16
+_MAX_UNPACED_BYTES = 2**14  # about the initial window of TCP
 _TEMPORARY_STATUSES = (408, 421, 425, 429)  # besides 5xx
 _ERROR_TYPES = {
     error_type.code: error_type
@@ -158,10 +160,12 @@ class _ChunkPayload(aiohttp.Payload):
         chunks: Chunks,
         pacer: UploadPacer | None,
         on_progress: Callable[[int], None] | None = None,
+        link_pacer: LinkPacer | None = None,
     ) -> None:
         super().__init__(chunks, content_type="application/octet-stream")
         self._size, self._pacer = sum(map(len, chunks)), pacer
-        self._on_progress = on_progress
+        self._on_progress, self._link_pacer = on_progress, link_pacer
+        self.link_pacing = contextlib.ExitStack()  # outlasts `write`, which only fills buffers
         self._transport: asyncio.Transport | None = None
         self._socket: object = None
 
@@ -175,6 +179,9 @@ class _ChunkPayload(aiohttp.Payload):
     async def write(self, writer: AbstractStreamWriter) -> None:
         self._transport = transport = cast(StreamWriter, writer).transport
         self._socket = transport and transport.get_extra_info("socket")
+        if self._link_pacer is not None and (self._size or 0) > _MAX_UNPACED_BYTES:
+            self.link_pacing.callback(self._link_pacer.release_socket, self._socket)
+            self.link_pacing.enter_context(self._link_pacer.pace_socket(self._socket))
         chunks = (
             _track_progress(self._value, self._on_progress) if self._on_progress else self._value
         )
@@ -282,6 +289,7 @@ class Transport:
             self._ssl.set_alpn_protocols(["http/1.1", NODE_PROTOCOL])
         self._session: aiohttp.ClientSession | None = None
         self.pacer, self.handshakes = UploadPacer(), Handshakes()
+        self.link_pacer = LinkPacer()  # A node also paces its responses with it.
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
 
@@ -381,9 +389,12 @@ class Transport:
         is_paced: bool = False,
         on_progress: Callable[[int], None] | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        """Send `message` as JSON or `chunks` as a binary body; yield the successful response."""
-        pacer = self._select_pacer(is_paced)
-        body = _ChunkPayload(chunks, pacer, on_progress) if chunks is not None else None
+        """Send `message` as JSON or `chunks` as a binary body; yield the successful response.
+
+        With `is_paced`, `chunks` are a bulk transfer, which yields to other traffic on the link.
+        """
+        pacer, link_pacer = self._select_pacer(is_paced), self.link_pacer if is_paced else None
+        body = None if chunks is None else _ChunkPayload(chunks, pacer, on_progress, link_pacer)
         timeout = aiohttp.ClientTimeout(
             total=None, connect=OPEN_TIMEOUT_SECONDS, sock_read=idle_timeout_seconds
         )
@@ -404,6 +415,9 @@ class Transport:
                 if body is not None:
                     body.abort_connection()
                 raise
+            finally:
+                if body is not None:
+                    body.link_pacing.close()
 
         with _translate_connection_errors(url):
             async with asyncio.timeout(timeout_seconds), await send_request() as response:

@@ -143,7 +143,7 @@ class Node:
         self.feature_level = FeatureLevel(self.coordinator)
         self.backups = Backups(self.coordinator)
         self.identity = IdentityMonitor(config, self.coordinator)
-        self._downloader = Downloader(self.transport, self.peers.is_congested)
+        self._downloader = Downloader(self.transport)
         self.archives = Archives(
             config.data_directory / PART_TYPES_DIRECTORY_NAME, self.coordinator, self._downloader
         )
@@ -196,7 +196,9 @@ class Node:
             self.removed_rows.get_guard_state,
         )
         self.head_feed = HeadFeed(self.coordinator)
-        self.blob_sender = BlobSender(lambda: workers.get_utilization() > 0.001)
+        self.blob_sender = BlobSender(
+            self.transport.link_pacer, lambda: workers.get_utilization() > 0.001
+        )
         self.verdict_counter = counter = VerdictCounter(
             self.coordinator, self.feature_level, config.data_directory
         )

@@ -63,6 +63,7 @@ from refbank.server.api.requests import (
     create_json_response,
     defer_continue,
     get_large_body,
+    is_bulk_response,
     read_body,
     send_response,
 )
@@ -239,7 +240,13 @@ def _create_handler(
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             response = _close_if_unauthenticated(request, await create_response(request))
-            return await send_response(request, response)
+            is_paced = is_bulk_response(response) and not endpoint.path.endswith("/scores")
+            with (
+                node.transport.link_pacer.pace_response(request)
+                if is_paced
+                else contextlib.nullcontext()
+            ):
+                return await send_response(request, response)
         finally:
             if (reservation := request.get(RESERVATION_KEY)) is not None:
                 reservation.release_bytes()

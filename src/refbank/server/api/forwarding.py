@@ -43,6 +43,7 @@ async def forward_request(
             request.path,
             query=request.query,
             chunks=[body] if len(body) else None,
+            is_paced=not request.path.endswith("/scores"),
             headers=request_headers | {FORWARDED_HEADER: "1"},
             timeout_seconds=_TIMEOUT_SECONDS,
         ) as response:

@@ -33,7 +33,6 @@ from refbank.server.archive.small_blobs import (
     SMALL_BLOBS_PATH,
     encode_small_blobs,
 )
-from refbank.server.archive.transfer_turns import MAX_SMALL_BLOB_BYTES, TransferTurns
 from refbank.server.cluster.catalog import CatalogUpdate
 from refbank.server.cluster.member_announcements import (
     CATALOG_PATH,
@@ -62,7 +61,7 @@ class CatalogQuery(msgspec.Struct, frozen=True):
 
 class InternalApi:
     def __init__(self, node: Node) -> None:
-        self._node, self._turns = node, TransferTurns(node.peers.is_congested)
+        self._node = node
 
     def list_endpoints(self) -> list[Endpoint]:
         part_type = "/internal/part-types/{part_type}"
@@ -201,16 +200,16 @@ class InternalApi:
         response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE, SIZE_HEADER: str(size)})
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)
-        async with (
-            self._turns.take_turn() if size > MAX_SMALL_BLOB_BYTES else contextlib.nullcontext()
+        # The receiver rejects a truncated response.
+        with (
+            self._node.transport.link_pacer.pace_response(request),
+            contextlib.suppress(UnavailableError, OSError),
         ):
-            # The receiver rejects a truncated response.
-            with contextlib.suppress(UnavailableError, OSError):
-                # Stalled writes can occupy every I/O thread.
-                while chunk := await self._node.disk.watch_request(
-                    asyncio.to_thread(next, chunks, b"")
-                ):
-                    await response.write(chunk)
+            # Stalled writes can occupy every I/O thread.
+            while chunk := await self._node.disk.watch_request(
+                asyncio.to_thread(next, chunks, b"")
+            ):
+                await response.write(chunk)
         return response
 
     async def send_small_blobs(self, request: web.Request) -> web.Response:

@@ -163,6 +163,11 @@ async def send_response(request: web.Request, response: web.StreamResponse) -> w
     return stream
 
 
+def is_bulk_response(response: web.StreamResponse) -> bool:
+    """Large JSON is control traffic, such as a catalog or a heartbeat."""
+    return get_large_body(response) is not None and response.content_type == BINARY_TYPE
+
+
 def get_large_body(response: web.StreamResponse) -> bytes | None:
     body = response.body if isinstance(response, web.Response) else None
     return body if isinstance(body, bytes) and len(body) > UNCOUNTED_BYTES else None

@@ -7,7 +7,6 @@ journal/fleet-downloads.md.
 from __future__ import annotations
 
 import asyncio
-import contextlib
 import shutil
 import time
 from collections import defaultdict
@@ -21,7 +20,6 @@ from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.transport import Transport
 from refbank.replication.hedged_reads import SourceRates
 from refbank.server.archive.blob_download import BlobTooLargeError, write_blob
-from refbank.server.archive.transfer_turns import MAX_SMALL_BLOB_BYTES, TransferTurns
 from refbank.server.concurrency import Signal
 from refbank.server.workers.pool import WorkerPool
 
@@ -40,12 +38,9 @@ async def _check_cache_space(directory: Path, size_bytes: int, kept_bytes: int) 
 
 
 class Downloader:
-    def __init__(
-        self, transport: Transport, is_congested: Callable[[], bool] = lambda: False
-    ) -> None:
+    def __init__(self, transport: Transport) -> None:
         self.transport = transport
         self.count_kept_bytes: Callable[[float], int] = lambda now: 0  # see DiskAccount
-        self._turns, self._small_turns = TransferTurns(is_congested), TransferTurns(is_congested)
         # Deltas have their own workers, so that a publication does not wait for others' bases.
         # So has each source URL, so that it does not wait for a node with a slow link.
         self._delta_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
@@ -61,24 +56,6 @@ class Downloader:
 
         Raises UnavailableError or NotFoundError; with `is_cache`, InsufficientSpaceError.
         """
-        if self._turns.is_congested():
-            with contextlib.suppress(BlobTooLargeError):
-                async with self._small_turns.take_turn():
-                    return await write_blob(
-                        self.transport,
-                        urls,
-                        path,
-                        directory,
-                        digest,
-                        self.rates,
-                        MAX_SMALL_BLOB_BYTES,
-                    )
-        async with self._turns.take_turn():
-            return await self._download_any_size(urls, path, directory, digest, is_cache)
-
-    async def _download_any_size(
-        self, urls: Sequence[str], path: str, directory: Path, digest: str, is_cache: bool
-    ) -> None:
         max_bytes = _MAX_INLINE_BYTES if is_cache else _MAX_UPLOAD_BYTES
         try:
             return await write_blob(

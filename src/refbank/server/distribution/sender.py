@@ -14,11 +14,11 @@ from aiohttp.http import StreamWriter
 from prometheus_client import Counter
 
 from refbank.errors import InvalidInputError, OverloadedError, UnavailableError
+from refbank.protocol.link_pacing import LinkPacer
 from refbank.replication.downloads import Download
 from refbank.server.archive.archive import Archive
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import record_request
-from refbank.server.distribution.link_pacing import BaseDelays, LinkPacer
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.partial_blobs import PartialBlob
 
@@ -53,8 +53,8 @@ async def _wait_for_byte(archive: Archive, download: Download, offset: int) -> N
 
 
 class BlobSender:
-    def __init__(self, is_scoring: Callable[[], bool]) -> None:
-        self._is_scoring, self._base_delays = is_scoring, BaseDelays()
+    def __init__(self, link_pacer: LinkPacer, is_scoring: Callable[[], bool]) -> None:
+        self._link_pacer, self._is_scoring = link_pacer, is_scoring
         self._verifications = SingleFlight()
         self._verified_at: dict[str, float] = {}
         self._turn, self._rest_seconds = asyncio.Lock(), 0.0
@@ -114,16 +114,12 @@ class BlobSender:
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         if (transport := request.transport) is None:
             return response
-        connection, host = transport.get_extra_info("socket"), request.remote or ""
-        with contextlib.closing(LinkPacer(connection, host, self._base_delays)) as pacer:
-            pacing = asyncio.create_task(_adjust_rates(pacer))
+        with self._link_pacer.pace_response(request):
             try:
                 writer = cast(StreamWriter, await response.prepare(request))
                 await self._send_range(writer, archive, digest, download, range(start, stop))
             except (UnavailableError, OSError):
                 transport.abort()
-            finally:
-                pacing.cancel()
         return response
 
     async def _send_range(
@@ -162,8 +158,3 @@ class BlobSender:
             self._rest_seconds -= rest_seconds
             await asyncio.sleep(rest_seconds)
         await writer.drain()
-
-
-async def _adjust_rates(pacer: LinkPacer) -> None:
-    while True:
-        await asyncio.sleep(pacer.adjust_rate())

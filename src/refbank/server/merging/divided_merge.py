@@ -133,7 +133,7 @@ class DividedMerge:
             is_urgent=self._tracker.is_urgent,
         )
         chunks = [msgspec.msgpack.encode(request)]
-        body = await self._call_helper(member, "merge-subtasks", chunks=chunks)
+        body = await self._call_helper(member, "merge-subtasks", chunks=chunks, is_paced=True)
         try:
             result = msgspec.msgpack.decode(body, type=SubtaskResult)
         except DECODE_ERRORS as error:

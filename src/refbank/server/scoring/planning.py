@@ -5,9 +5,10 @@ from __future__ import annotations
 import functools
 import heapq
 import itertools
+import math
 import threading
 import time
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import TypeVar
@@ -17,16 +18,18 @@ from refbank.protocol.limits import MAX_PART_TYPE_COUNT
 from refbank.protocol.messages import Member, PartType
 from refbank.replication.residency import BYTES_PER_VALUE, estimate_row_bytes
 from refbank.server.cluster.peers import rank_members
+from refbank.server.scoring.node_loads import (
+    GIL_SECONDS_PER_PART,
+    MAX_UTILIZATION,
+    MIN_UTILIZATION,
+    SATURATED_UTILIZATION,
+    NodeLoads,
+)
 
 T = TypeVar("T")
 Assignment = dict[Member, tuple[int, ...]]
 
 _RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index, without the copies of wide rows
-_GIL_SECONDS_PER_PART = 0.001  # with TLS; all workers of a node share one interpreter lock
-# Of a node's cores for searches, or of its GIL. A machine holds 100 ms up to about half of its
-# cores. TLS and networking double the searches' share, as does the failure of the other replica.
-_MAX_UTILIZATION = 0.125
-_MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
 # The only replica of a shard may exceed a node's budget, which is a part of its memory.
 _MAX_OVERCOMMIT = 1.6
 # A node that can leave rows on its disk takes more than its budget holds as resident rows. The
@@ -34,9 +37,12 @@ _MAX_OVERCOMMIT = 1.6
 _DISK_OVERCOMMITS = (1.0, 1.25, 1.5, 2.0, 2.5, 3.0, 3.5)
 MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
 _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
-_MAX_FILL_RATIO = 0.9  # of a moved bank's destination, after the move, to its source before it
-_MAX_PENDING_COUNT = 4  # unfinished loads, beyond which no replica is added for load or moved
-_HOSTS_PER_PENDING_LOAD = 8  # A large cluster adds more replicas for load at once.
+# Of a moved bank's destination, after the move, to its source before it: in memory, or in load.
+_MAX_MOVE_RATIO = 0.9
+# Unfinished loads, beyond which no replica is moved. Replicas pass a bank on to each other, so for
+# those that are added for load, it is the number of banks.
+_MAX_PENDING_COUNT = 4
+_HOSTS_PER_PENDING_LOAD = 8  # A large cluster adds or moves more replicas for load at once.
 _BLOCK_ITEM_COUNT, _PAUSE_SECONDS = 16, 1e-5
 
 
@@ -64,6 +70,7 @@ class Host:
     loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, with loading ones
     shard_limits: Mapping[str, int] = field(default_factory=dict)  # by its disk; see disk_budget.py
     loading_names: frozenset[str] = frozenset()
+    is_upgraded: bool = True  # False for release 0.6.0, whose plan differs
 
 
 @dataclass(frozen=True)
@@ -77,12 +84,16 @@ class Demand:
 
     def compute_utilization(self, host: Host) -> float:
         """Return how busy `host` would be as the only replica."""
-        gil_utilization = self.parts_per_second * _GIL_SECONDS_PER_PART
+        gil_utilization = self.parts_per_second * GIL_SECONDS_PER_PART
         return max(self.core_count / host.core_count, gil_utilization)
 
     @property
     def name(self) -> str:
         return self.part_type.name
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self.core_count or self.parts_per_second)
 
     @cached_property
     def copy_factor(self) -> float:
@@ -120,10 +131,11 @@ class _Planner:
         self, hosts: Sequence[Host], demands: Sequence[Demand], used_bytes: Mapping[Member, int]
     ) -> None:
         self._hosts, self._demands = {host.member: host for host in hosts}, demands
-        self._smallest_host = min(hosts, key=lambda host: host.core_count)
         self._rank_hosts = _get_ranker(tuple(self._hosts))
-        self._busy_demands = [d for d in demands if d.core_count or d.parts_per_second]
+        self._busy_demands = [demand for demand in demands if demand.is_busy]
         self._holders = self._list_holders()
+        self._loads = NodeLoads(self._hosts, self._busy_demands, self._holders)
+        self._max_pending_count = max(_MAX_PENDING_COUNT, len(hosts) // _HOSTS_PER_PENDING_LOAD)
         self._used_bytes: Counter[Member] = Counter(used_bytes)
         self.plan: dict[str, Assignment] = {demand.name: {} for demand in demands}
         self._kept = self._select_kept_holders()
@@ -153,15 +165,24 @@ class _Planner:
         return min(limit, self._hosts[member].shard_limits.get(demand.name, limit)) >= shard_count
 
     def _is_worth_another_replica(self, demand: Demand, replica_count: int) -> bool:
-        return demand.compute_utilization(self._smallest_host) > _MIN_UTILIZATION * replica_count
+        utilization = demand.compute_utilization(self._loads.smallest_host)
+        return utilization > MIN_UTILIZATION * replica_count
 
     def _select_kept_holders(self) -> dict[str, list[Member]]:
-        """Return the nodes that keep each whole bank. The fullest ones drop surplus replicas."""
+        """Return the nodes that keep each whole bank.
+
+        Overloaded nodes drop surplus replicas, and otherwise the fullest ones.
+        """
         held_bytes = Counter[Member]()
         for demand in _iterate_with_pauses(self._demands):
             for member in self._holders[demand.name]:
                 shard_count = self._hosts[member].loaded_counts[demand.name]
                 held_bytes[member] += shard_count * demand.shard_bytes
+
+        def rate_holder(demand: Demand, member: Member) -> tuple[bool, float, float]:
+            fill = held_bytes[member] / self._hosts[member].memory_bytes
+            return *self._loads.rate_holder(demand, member), fill
+
         kept = {}
         for demand in _iterate_with_pauses(self._demands):
             kept[demand.name] = holders = [
@@ -173,11 +194,10 @@ class _Planner:
             while len(holders) > demand.part_type.settings.replica_count:
                 if self._is_worth_another_replica(demand, len(holders) - 1):
                     break
-                fullest = max(
-                    reversed(holders), key=lambda m: held_bytes[m] / self._hosts[m].memory_bytes
-                )
-                holders.remove(fullest)
-                held_bytes[fullest] -= demand.bank_bytes
+                dropping = max(reversed(holders), key=functools.partial(rate_holder, demand))
+                holders.remove(dropping)
+                held_bytes[dropping] -= demand.bank_bytes
+                self._loads.add_replica(demand, dropping, -1.0)
         return kept
 
     def _count_free_shards(self, demand: Demand, overcommit: float, member: Member) -> int:
@@ -241,6 +261,8 @@ class _Planner:
             assignment[member] = tuple(sorted(assignment.get(member, ()) + shards))
             self._used_bytes[member] += len(shards) * demand.shard_bytes
             self._reserved_totals[member] -= self._reserved_bytes[member].pop(demand.name, 0)
+            if demand.is_busy and demand.name not in self._hosts[member].loaded_counts:
+                self._loads.add_replica(demand, member, len(shards) / part_type.shard_count)
         return True
 
     def _select_whole_hosts(self, demand: Demand, members: Iterable[Member]) -> Iterator[Member]:
@@ -251,13 +273,16 @@ class _Planner:
             and demand.bank_bytes <= self._hosts[m].memory_bytes
         )
 
+    def _list_candidates(self, demand: Demand) -> list[Member]:
+        return self._loads.sort_candidates(demand, self._rank_hosts(demand.name))
+
     def _place_within_budget(self, demand: Demand) -> bool:
         """Add a whole replica on the first node with room. It seldom looks at more than three."""
         return any(
             self._compute_fill(member, demand.bank_bytes) <= 1
             and self._count_free_shards(demand, 1.0, member) >= demand.part_type.shard_count
             and self._place_replica(demand, [member], 1.0)
-            for member in self._select_whole_hosts(demand, self._rank_hosts(demand.name))
+            for member in self._select_whole_hosts(demand, self._list_candidates(demand))
         )
 
     def _place_with_least_overcommit(
@@ -307,12 +332,13 @@ class _Planner:
     def get_used_bytes(self) -> Counter[Member]:
         return +self._used_bytes
 
-    def _count_pending_loads(self) -> int:
-        return sum(
-            name in host.loading_names or name not in host.loaded_counts
+    def _list_pending_loads(self) -> list[tuple[str, Member]]:
+        return [
+            (name, host.member)
             for name in (demand.name for demand in self._demands if self._kept[demand.name])
             for host in map(self._hosts.__getitem__, self.plan[name])
-        )
+            if name in host.loading_names or name not in host.loaded_counts
+        ]
 
     def _count_replicas(self, demand: Demand) -> float:
         return max(sum(map(len, self.plan[demand.name].values())), 1) / demand.part_type.shard_count
@@ -329,96 +355,208 @@ class _Planner:
                 utilizations[member] += fraction * self._compute_share(demand, member)
         return utilizations
 
+    def _get_max_load_fill(self) -> float:
+        mean_fill = self._used_bytes.total() / sum(h.memory_bytes for h in self._hosts.values())
+        return _LOAD_OVERCOMMIT * max(mean_fill, 1.0)
+
     def add_replicas_for_load(self) -> None:
-        """While a node is too busy, replicate the part type that takes the most of it."""
+        """While a node is too busy, replicate the part type that takes the most of it.
+
+        A part type gets all of its replicas at once, and waits for no other if it saturates them.
+        """
         demands = [demand for demand in self._demands if demand.core_count]
         for demand in demands:
             while self._is_worth_another_replica(demand, len(self.plan[demand.name])):
                 if not self._keep_replica(demand):
                     break
-        utilizations, pending_count = self._compute_utilizations(), self._count_pending_loads()
-        max_pending_count = max(_MAX_PENDING_COUNT, len(self._hosts) // _HOSTS_PER_PENDING_LOAD)
+        utilizations = self._compute_utilizations()
+        pending_counts = Counter(name for name, _ in self._list_pending_loads())
         any_member = min(self._hosts, key=lambda member: member.node_id)
         queue = [(-self._compute_share(d, any_member), index) for index, d in enumerate(demands)]
         heapq.heapify(queue)
         while queue:
-            demand = demands[index := heapq.heappop(queue)[1]]
+            negated_share, index = heapq.heappop(queue)
+            demand = demands[index]
             previous = set(self.plan[demand.name])
-            if self._add_replica_if_busy(demand, utilizations, pending_count < max_pending_count):
+            may_load = (
+                demand.name in pending_counts
+                or len(pending_counts) < self._max_pending_count
+                or -negated_share > SATURATED_UTILIZATION
+            )
+            may_older_load = pending_counts.total() < self._max_pending_count
+            if self._add_replica_if_busy(demand, utilizations, may_load, may_older_load):
                 added = self.plan[demand.name].keys() - previous
-                pending_count += any(demand.name not in self._hosts[m].loaded_counts for m in added)
+                if any(demand.name not in self._hosts[m].loaded_counts for m in added):
+                    pending_counts[demand.name] += 1
                 utilizations = self._compute_utilizations()
                 heapq.heappush(queue, (-self._compute_share(demand, any_member), index))
 
     def _add_replica_if_busy(
-        self, demand: Demand, utilizations: Mapping[Member, float], may_load: bool
+        self,
+        demand: Demand,
+        utilizations: Mapping[Member, float],
+        may_load: bool,
+        may_older_load: bool,
     ) -> bool:
-        assignment = self.plan[demand.name]
-        relieved = [m for m in assignment if self._compute_share(demand, m) > _MIN_UTILIZATION]
+        """Nodes of release 0.6.0 come last, since their own plan may choose others."""
+        assignment, hosts = self.plan[demand.name], self._hosts
+        relieved = [m for m in assignment if self._compute_share(demand, m) > MIN_UTILIZATION]
         highest = max((utilizations[member] for member in relieved), default=0.0)
-        if highest <= _MAX_UTILIZATION:
+        if highest <= MAX_UTILIZATION:
             return False
         replica_count = self._count_replicas(demand) + 1
         expected = {
-            m: utilizations[m] + demand.compute_utilization(self._hosts[m]) / replica_count
+            m: utilizations[m] + demand.compute_utilization(hosts[m]) / replica_count
             for m in self._rank_hosts(demand.name)
         }
-        holders = {m for m in expected if demand.name in self._hosts[m].loaded_counts}
+        holders = {m for m in expected if demand.name in hosts[m].loaded_counts}
         members = sorted(
-            (m for m in expected if m in holders or (may_load and expected[m] < highest)),
-            key=lambda member: (member not in holders, max(expected[member], _MAX_UTILIZATION)),
+            (
+                m
+                for m in expected
+                if m in holders
+                or (
+                    expected[m] < highest and (may_load if hosts[m].is_upgraded else may_older_load)
+                )
+            ),
+            key=lambda member: (member not in holders, max(expected[member], MAX_UTILIZATION)),
         )
-        mean_fill = self._used_bytes.total() / sum(h.memory_bytes for h in self._hosts.values())
-        return self._place_with_least_overcommit(
-            demand, members, _LOAD_OVERCOMMIT * max(mean_fill, 1.0)
+        preferred = [m for m in members if m in holders or hosts[m].is_upgraded]
+        return any(
+            self._place_with_least_overcommit(demand, candidates, self._get_max_load_fill())
+            for candidates in ([preferred] if preferred == members else [preferred, members])
         )
 
     def _compute_fill(self, member: Member, added_bytes: int = 0) -> float:
         added_bytes += self._reserved_totals[member]
         return (self._used_bytes[member] + added_bytes) / self._hosts[member].memory_bytes
 
-    def _find_destination(self, demand: Demand, source: Member) -> Member | None:
-        """It must stay less full than `source`, or `_select_kept_holders` would undo the move."""
+    def _list_movable_banks(self) -> dict[Member, list[Demand]]:
+        """Return each node's whole banks, the least busy first.
+
+        A move adds a replica, and `_select_kept_holders` later drops the surplus one. So a bank
+        that is worth another replica cannot move.
+        """
+        banks: dict[Member, list[Demand]] = {member: [] for member in self._hosts}
+        for demand in _iterate_with_pauses(sorted(self._demands, key=lambda d: d.core_count)):
+            assignment = self.plan[demand.name]
+            if self._kept[demand.name] and not self._is_worth_another_replica(
+                demand, len(assignment)
+            ):
+                for member, shards in assignment.items():
+                    if len(shards) == demand.part_type.shard_count:
+                        banks[member].append(demand)
+        return banks
+
+    def _may_receive(self, demand: Demand, member: Member, max_fill: float) -> bool:
+        return (
+            member not in self.plan[demand.name]
+            and member not in self._loads.saturated_members
+            and self._compute_fill(member, demand.bank_bytes) <= min(max_fill, MAX_DISK_OVERCOMMIT)
+            and self._accepts_whole_bank(member, demand)
+        )
+
+    def _move_replica(self, demand: Demand, source: Member, destination: Member) -> None:
+        assignment = self.plan[demand.name]
+        assignment[destination] = assignment.pop(source)
+        self._used_bytes[source] -= demand.bank_bytes
+        self._used_bytes[destination] += demand.bank_bytes
+
+    def move_off_saturated_nodes(self) -> None:
+        """Give each bank a replica on a node that is not saturated, the busiest banks first."""
+        if not (saturated := self._loads.saturated_members):
+            return
+        pending, max_fill = self._list_pending_loads(), self._get_max_load_fill()
+        pending_names, loading = {name for name, _ in pending}, {member for _, member in pending}
+        banks = self._list_movable_banks()
+        for source in sorted(saturated, key=lambda member: member.node_id):
+            for demand in _iterate_with_pauses(reversed(banks[source])):
+                if len(pending_names) >= self._max_pending_count:
+                    return
+                if self.plan[demand.name].keys() <= saturated:
+                    for member in self._list_candidates(demand):
+                        if member not in loading and self._may_receive(demand, member, max_fill):
+                            self._move_replica(demand, source, member)
+                            pending_names.add(demand.name)
+                            loading.add(member)
+                            break
+
+    def balance_load(self) -> None:
+        """Move busy banks off the nodes whose utilization is well above the mean."""
+        utilizations, max_fill = self._compute_utilizations(), self._get_max_load_fill()
+        sources = [m for m in self._hosts if utilizations[m] > self._loads.balanced_utilization]
+        if not sources:
+            return
+        pending = self._list_pending_loads()
+        # A node takes part in one move at a time, so that the source stays the busiest holder.
+        changing = {member for _, member in pending}
+        for demand in self._busy_demands:
+            planned, holders = set(self.plan[demand.name]), set(self._holders[demand.name])
+            if planned != holders:
+                changing |= planned | holders
+        pending_count, banks = len(pending), self._list_movable_banks()
+        members_by_load = sorted(self._hosts, key=lambda m: (utilizations[m], m.node_id))
+        for source in sorted(sources, key=lambda m: (-utilizations[m], m.node_id)):
+            if pending_count >= self._max_pending_count:
+                return
+            moves = []  # with the higher of the two nodes' utilizations afterwards
+            for demand in banks[source]:
+                if not demand.is_busy or not changing.isdisjoint(self.plan[demand.name]):
+                    continue
+                members = [m for m in members_by_load if self._may_receive(demand, m, max_fill)]
+                if member := next((m for m in members if m not in changing), None):
+                    share = self._compute_share(demand, member)
+                    remaining = utilizations[source] - self._compute_share(demand, source)
+                    highest = max(utilizations[member] + share, remaining)
+                    # It waits for a much less busy node that takes part in another move.
+                    is_close = utilizations[member] <= utilizations[members[0]] + share
+                    if is_close and highest < _MAX_MOVE_RATIO * utilizations[source]:
+                        moves.append((highest, demand, member))
+            if moves:
+                _, demand, destination = min(moves, key=lambda move: move[0])
+                changing |= {destination, *self.plan[demand.name]}
+                self._move_replica(demand, source, destination)
+                pending_count += 1
+
+    def _find_destination(
+        self, demand: Demand, source: Member, utilizations: Mapping[Member, float]
+    ) -> Member | None:
+        """It must stay less full than `source`, and no holder may be overloaded. Otherwise
+        `_select_kept_holders` would undo the move."""
+        limit = self._loads.balanced_utilization if demand.is_busy else math.inf
+        if any(
+            utilizations[member] > limit or member in self._loads.saturated_members
+            for member in self.plan[demand.name]
+        ):
+            return None
         ranking, source_fill = self._rank_hosts(demand.name), self._compute_fill(source)
         preferred = ranking[: ranking.index(source)]
+        if source_fill <= 1 and limit < math.inf:  # Only the ranking is at stake.
+            limit = max(utilizations[source], MAX_UTILIZATION)
         for member in sorted(ranking, key=self._compute_fill) if source_fill > 1 else preferred:
             fill = self._compute_fill(member, demand.bank_bytes)
             wins_tie = fill == source_fill and not self._used_bytes[member] and member in preferred
             if (
-                (fill < _MAX_FILL_RATIO * source_fill or wins_tie)
-                and fill <= MAX_DISK_OVERCOMMIT
-                and member not in self.plan[demand.name]
-                and self._accepts_whole_bank(member, demand)
+                (fill < _MAX_MOVE_RATIO * source_fill or wins_tie)
+                and self._may_receive(demand, member, MAX_DISK_OVERCOMMIT)
+                and utilizations[member] + self._compute_share(demand, member) <= limit
             ):
                 return member
         return None
 
-    def _move_replica(self, demands: Sequence[Demand]) -> bool:
-        whole_banks: defaultdict[Member, list[Demand]] = defaultdict(list)
-        for demand in _iterate_with_pauses(demands):
-            for member, shards in self.plan[demand.name].items():
-                if len(shards) == demand.part_type.shard_count:
-                    whole_banks[member].append(demand)
+    def _move_for_memory(self) -> bool:
+        banks, utilizations = self._list_movable_banks(), self._compute_utilizations()
         for source in sorted(self._hosts, key=lambda m: (-self._compute_fill(m), m.node_id)):
-            for demand in _iterate_with_pauses(whole_banks[source]):
-                if destination := self._find_destination(demand, source):
-                    assignment = self.plan[demand.name]
-                    assignment[destination] = assignment.pop(source)
-                    self._used_bytes[source] -= demand.bank_bytes
-                    self._used_bytes[destination] += demand.bank_bytes
+            for demand in _iterate_with_pauses(banks[source]):
+                if destination := self._find_destination(demand, source, utilizations):
+                    self._move_replica(demand, source, destination)
                     return True
         return False
 
     def balance_memory(self) -> None:
         """Move idle banks off nodes that exceed their budgets, and to new nodes that rank first."""
-        demands = [
-            demand
-            for demand in _iterate_with_pauses(sorted(self._demands, key=lambda d: d.core_count))
-            if self._kept[demand.name]
-            and not self._is_worth_another_replica(demand, len(self.plan[demand.name]))
-        ]
-        while self._count_pending_loads() < _MAX_PENDING_COUNT:
-            if not self._move_replica(demands):
+        while len(self._list_pending_loads()) < _MAX_PENDING_COUNT:
+            if not self._move_for_memory():
                 break
 
 
@@ -426,7 +564,7 @@ def plan_placement(hosts: Sequence[Host], demands: Sequence[Demand]) -> Mapping[
     """Keep the loaded replicas, place missing ones by rendezvous hashing, and add more for load.
 
     The shards of one replica share a node if they fit, because a query then crosses the network
-    once. Load only adds replicas: moving a bank costs gigabytes, just when the nodes are busiest.
+    once. Moving a bank costs gigabytes, so load first adds replicas, and moves few at a time.
     """
     return plan_with_sizes(hosts, demands)[0]
 
@@ -439,6 +577,8 @@ def plan_with_sizes(
         return {demand.name: {} for demand in demands}, Counter()
     planner = _place_banks(hosts, _size_demands(hosts, demands), demands, {})
     planner.add_replicas_for_load()
+    planner.move_off_saturated_nodes()
+    planner.balance_load()
     planner.balance_memory()
     return planner.plan, planner.get_used_bytes()
 

@@ -191,3 +191,17 @@ def test_a_new_part_type_avoids_a_group_whose_majority_is_full(tmp_path):
     assert select_group(coordinator, None, 1000) == "b"
     free_bytes["a1"] = 2**40
     assert select_group(coordinator, None, 1000) == "a"
+
+
+async def test_a_suddenly_busy_bank_is_planned_without_the_pause(hosts, catalog, monkeypatch):
+    await hosts.update_until_loaded(1)
+    placement = Placement(catalog, Mock(member=MEMBERS[0], get_state=hosts.get_state))
+    monkeypatch.setattr(pool_plan, "_MAX_PAUSE_SECONDS", 1e9)
+    monkeypatch.setattr(pool_plan, "_PAUSE_RATIO", 1e12)
+    while placement.get_own_plan() is None:
+        await asyncio.sleep(0.01)
+    record = Record(b'{"": 8.0}', catalog.position[1] + 1)
+    catalog.apply_logged_changes(LoggedChanges({keys.DEMANDS + "p7": record}))
+    assert len(placement.get_own_plan()["p7"]) == 2
+    await placement.surge_planned.wait_after(0, 60)
+    assert len(placement.get_own_plan()["p7"]) == 3

@@ -82,6 +82,8 @@ class SimulatedCluster:
             "loaded": host.list_loaded_shards(),
             "shard_limits": host.shard_limits,
             "late_merges": {},
+            "receiving": frozenset(),
+            "surging_names": (),
             "upload_space_bytes": None,
             "loading": host.count_loading_shards(),
         }

@@ -51,6 +51,11 @@ from refbank.server.cluster.unlisted_credentials import UnlistedCredentials
 from refbank.server.cluster.witness_wait import WAIT_STEP_SECONDS, WitnessWait
 from refbank.server.concurrency import run_periodically, start_background_task
 from refbank.server.config import NodeConfig
+from refbank.server.demand_writer import (
+    ROUND_INTERVAL_SECONDS,
+    SURGE_INTERVAL_SECONDS,
+    DemandWriter,
+)
 from refbank.server.disk_monitor import PROBE_INTERVAL_SECONDS, DiskMonitor
 from refbank.server.distribution.heads import HeadFeed
 from refbank.server.distribution.removed_rows import RemovedRowsFeed
@@ -209,6 +214,9 @@ class Node:
         self.report_batches = ReportBatches(self.peers, self.station_reports, counter)
         self.unlisted_credentials = UnlistedCredentials(self.coordinator)
         self.reporter = Reporter(self.coordinator, self.scoring, self.station_reports)
+        self._demand_writer = DemandWriter(
+            self.coordinator, placement.get_pools, self.reporter.request_report
+        )
         self.reporter.add_problem_source(self.identity.list_problems)
         self.reporter.add_problem_source(self.host.list_problems)
         self.reporter.add_problem_source(self.coordinator.lost_part_types.list_problems)
@@ -351,6 +359,7 @@ class Node:
             has_link_delay=link_seconds > 0,
             upload_space_bytes=self.disk.upload_space_bytes if has_storage else None,
             late_merges=self.merges.late_merges,
+            surging_names=self.reporter.surging_names,
         )
 
     def start_draining(self) -> None:
@@ -391,7 +400,8 @@ class Node:
             run_periodically(self.head_feed.announce_heads, 60.0, changed),
             run_periodically(self.removed_rows.update_lists, 0.5, changed),
             run_periodically(self.report_batches.send_batches, 60.0, self.report_batches.added),
-            run_periodically(self.host.update_shards, 1.0),
+            run_periodically(self.reporter.detect_surges, SURGE_INTERVAL_SECONDS),
+            run_periodically(self.host.update_shards, 1.0, self.scoring.placement.surge_planned),
             run_periodically(self.host.follow_changes, 60.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
             run_periodically(self._downloader.stop_idle_workers, 60.0),
@@ -433,7 +443,8 @@ class Node:
                 run_periodically(self._workers.stop_idle_workers, 10.0),
                 run_periodically(self.backlog.workers.stop_idle_workers, 10.0),
                 run_periodically(self.archives.batches.workers.stop_idle_workers, 60.0),
-                run_periodically(self.reporter.publish_demands, 3.0),
+                run_periodically(self._demand_writer.publish_demands, ROUND_INTERVAL_SECONDS),
+                run_periodically(self._demand_writer.publish_surges, SURGE_INTERVAL_SECONDS),
             ]
         if self.config.member.is_voter:
             loops.append(run_periodically(self._witness_wait.advance_wait, WAIT_STEP_SECONDS))

@@ -1,9 +1,10 @@
-"""Gathers every node's statistics: for the cluster status, and to size replica sets."""
+"""Gathers every node's statistics: for the cluster status, and for demand_writer.py."""
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import logging
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
@@ -26,10 +27,9 @@ from refbank.protocol.messages import (
 from refbank.release import RELEASE
 from refbank.server.cluster import keys
 from refbank.server.cluster.backups import list_backup_problems
-from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.features import FeatureLevel
-from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.held_uploads import decode_held_entries
 from refbank.server.ledger.tail import Tail
 from refbank.server.metrics import SCORE_REFUSALS
@@ -42,6 +42,13 @@ from refbank.server.problems import (
     list_space_problems,
     list_unreachable_orphans,
 )
+from refbank.server.scoring.demands import (
+    ReplicaLoad,
+    SurgeDetector,
+    estimate_demand,
+    update_link_limit,
+)
+from refbank.server.scoring.offered_load import OfferedLoad
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
 from refbank.server.station_reports import StationReports
@@ -49,18 +56,17 @@ from refbank.storage.metadata import Record
 
 _REPORT_TIMEOUT_SECONDS, _QUORUM_TIMEOUT_SECONDS = 2.0, 4.0
 _UNPUBLISHED_TIMEOUT_SECONDS = 8.0  # Prometheus waits 10 s for a scrape.
-_LOAD_REPORT_TIMEOUT_SECONDS = 10.0  # The node with the highest demand may have a saturated link.
-_MIN_DEMAND_CHANGE_CORES = 0.2
-_MIN_RATE_CHANGE = 5.0  # parts per second
-_MAX_REPORTS_PER_SECOND = 50.0  # bounds the gathering node's traffic in a large cluster
-_DEMAND_BATCH_SIZE = 100  # records in one transaction
-_DEMAND_DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
+_OFFER_WINDOW_SECONDS, _SURGE_WINDOW_SECONDS = 1.0, 0.5
 _EMPTY_TAIL = Tail()
 _UNPUBLISHED_KEYS = keys.EPOCH, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS, keys.BACKUP
+
+logger = logging.getLogger(__name__)
 
 
 class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     loads: dict[str, ScoringLoad] = {}
+    offered_loads: dict[str, OfferedLoad] = {}  # not in release 0.6.0
+    link_bytes_per_second: float | None = None  # likewise
     cpu_seconds: float = 0.0
     resident_bytes: int = 0
     problems: tuple[Problem, ...] = ()
@@ -68,6 +74,13 @@ class NodeReport(msgspec.Struct, frozen=True, kw_only=True):
     merges: dict[str, MergeProgress] = {}  # likewise
     release: str | None = "0.5.0"  # That one omits it, and earlier ones count as down.
     exposed_credentials: dict[str, str] = {}  # as in NodeStatus
+
+    def list_replica_loads(self, core_count: int) -> dict[str, ReplicaLoad]:
+        served, offered = self.loads, self.offered_loads
+        return {
+            n: ReplicaLoad(served.get(n), offered.get(n), self.link_bytes_per_second, core_count)
+            for n in served.keys() | offered.keys()
+        }
 
 
 def measure_processes() -> tuple[float, int]:
@@ -90,32 +103,6 @@ def _group_by_part_type(records: Mapping[str, Record]) -> dict[str, dict[str, Re
     return groups
 
 
-class _DemandFilter:
-    """Records a measure at once when it rises by `factor` and `margin`, and late when it falls."""
-
-    def __init__(self, key_prefix: str, factor: float, margin: float) -> None:
-        self._key_prefix, self._factor, self._margin = key_prefix, factor, margin
-        self._confirmed_at: dict[tuple[str, str], float] = defaultdict(time.monotonic)
-
-    def encode_changes(
-        self,
-        recorded: Mapping[str, Mapping[str, float]],
-        measured: Mapping[tuple[str, str], float],
-        now: float,
-    ) -> dict[str, bytes]:
-        """Return catalog records. Both mappings are by part type and pool."""
-        changes: dict[str, dict[str, float]] = {}
-        for name, pool in {(n, pool) for n in recorded for pool in recorded[n]} | measured.keys():
-            by_pool, value = recorded.get(name, {}), measured.get((name, pool), 0.0)
-            previous = by_pool.get(pool, 0.0)
-            if value > previous / 2 - self._margin:
-                self._confirmed_at[name, pool] = now
-            has_decayed = now - self._confirmed_at[name, pool] > _DEMAND_DECAY_SECONDS
-            if value > self._factor * previous + self._margin or has_decayed:
-                changes.setdefault(name, dict(by_pool))[pool] = round(value, 2)
-        return {self._key_prefix + name: msgspec.json.encode(v) for name, v in changes.items()}
-
-
 class Reporter:
     def __init__(
         self, coordinator: Coordinator, scoring: ScoringService, station_reports: StationReports
@@ -125,8 +112,8 @@ class Reporter:
         self.list_merges: Callable[[], dict[str, MergeProgress]] = dict  # of this node
         self._coordinator, self._scoring = coordinator, scoring
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
-        self._core_filter = _DemandFilter(keys.DEMANDS, 1.3, _MIN_DEMAND_CHANGE_CORES)
-        self._rate_filter = _DemandFilter(keys.RATES, 1.1, _MIN_RATE_CHANGE)
+        self.surging_names: tuple[str, ...] = ()  # for this node's heartbeats
+        self._surges = SurgeDetector()
         self._problem_sources: list[Callable[[], Iterable[Problem]]] = [
             lambda: SCORE_REFUSALS.list_problems(self._peers.member.node_id, time.monotonic()),
             lambda: list_space_problems(self._peers.get_state(self._peers.member)),
@@ -137,12 +124,43 @@ class Reporter:
         """Add this node's findings to every status. `list_own_problems` must not block."""
         self._problem_sources.append(list_own_problems)
 
+    async def detect_surges(self) -> None:
+        now = time.monotonic()
+        offered_loads = self._scoring.offered_loads.summarize_loads(now, _SURGE_WINDOW_SECONDS)
+        names = self._surges.list_surging_names(offered_loads, self._catalog.rates, now)
+        if is_added := not set(names) <= set(self.surging_names):
+            logger.info("the part types %s may need more replicas", list(names))
+        self.surging_names = names
+        if is_added:
+            self._peers.own_state_changed.notify()
+
+    def _create_load_report(self) -> NodeReport:
+        scoring = self._scoring
+        report = NodeReport(
+            loads=scoring.statistics.summarize_loads(),
+            offered_loads=scoring.offered_loads.summarize_loads(
+                time.monotonic(), _OFFER_WINDOW_SECONDS
+            ),
+            link_bytes_per_second=scoring.get_link_bytes_per_second(),
+        )
+        states = filter(None, map(self._peers.get_state, self._catalog.list_voters()))
+        if any(state.feature_level >= FEATURE_LEVEL_0_7 for state in states):
+            return report
+        # A voter of release 0.6.0 only adds up `loads`.
+        replica_loads, loads = report.list_replica_loads(scoring.workers.thread_count), {}
+        for name, load in report.loads.items():
+            if name in self.surging_names:
+                limit = update_link_limit(None, [replica_loads[name]], 1)
+                cores, rate = estimate_demand([replica_loads[name]], limit, is_surging=True)
+                loads[name] = msgspec.structs.replace(load, core_count=cores, parts_per_second=rate)
+        return NodeReport(loads=report.loads | loads)
+
     async def create_report(
         self, *, with_processes: bool, with_stations: bool = False
     ) -> NodeReport:
-        loads = self._scoring.statistics.summarize_loads()
         if not with_processes:
-            return NodeReport(loads=loads)
+            return self._create_load_report()
+        loads = self._scoring.statistics.summarize_loads()
         cpu_seconds, resident_bytes = await asyncio.to_thread(measure_processes)
         return NodeReport(
             loads=loads,
@@ -155,26 +173,36 @@ class Reporter:
             exposed_credentials=self.exposed_credentials,
         )
 
-    async def _gather_reports(
-        self, *, with_processes: bool, with_stations: bool = False
-    ) -> dict[Member, NodeReport]:
-        seconds = _REPORT_TIMEOUT_SECONDS if with_processes else _LOAD_REPORT_TIMEOUT_SECONDS
+    async def request_report(
+        self,
+        member: Member,
+        timeout_seconds: float,
+        *,
+        with_processes: bool = False,
+        with_stations: bool = False,
+    ) -> NodeReport | None:
+        """Return None if `member` does not answer."""
+        with contextlib.suppress(RefbankError):
+            body = await self._peers.call_peer(
+                member,
+                "GET",
+                "/internal/report",
+                query={"processes": int(with_processes), "stations": int(with_stations)},
+                timeout_seconds=timeout_seconds,
+            )
+            return msgspec.json.decode(body, type=NodeReport)
+        return None
 
+    async def _gather_reports(self, *, with_stations: bool) -> dict[Member, NodeReport]:
         async def request_report(member: Member) -> NodeReport:
-            state = self._peers.get_state(member)
-            if state is not None and (with_processes or state.loaded):
-                with contextlib.suppress(RefbankError):
-                    body = await self._peers.call_peer(
-                        member,
-                        "GET",
-                        "/internal/report",
-                        query={"processes": int(with_processes), "stations": int(with_stations)},
-                        timeout_seconds=seconds,
-                    )
-                    return msgspec.json.decode(body, type=NodeReport)
-                problem = create_missing_report_problem(member.node_id)
-                return NodeReport(problems=(problem,), release=None)
-            return NodeReport(release=None)
+            if self._peers.get_state(member) is None:
+                return NodeReport(release=None)
+            report = await self.request_report(
+                member, _REPORT_TIMEOUT_SECONDS, with_processes=True, with_stations=with_stations
+            )
+            return report or NodeReport(
+                problems=(create_missing_report_problem(member.node_id),), release=None
+            )
 
         members = self._catalog.list_members()
         return dict(zip(members, await asyncio.gather(*map(request_report, members)), strict=True))
@@ -193,7 +221,7 @@ class Reporter:
 
     async def create_status(self, *, with_stations: bool = True) -> ClusterStatus:
         reports, (has_quorum, records) = await asyncio.gather(
-            self._gather_reports(with_processes=True, with_stations=with_stations),
+            self._gather_reports(with_stations=with_stations),
             self._read_unpublished(),
         )
         nodes = []
@@ -275,26 +303,3 @@ class Reporter:
             state = self._peers.get_state(member)
             reported += list_unreachable_orphans(member, state, records or {})
         return msgspec.structs.replace(status, problems=list_problems(status, reported))
-
-    async def publish_demands(self) -> None:
-        """On one voting node: record each part type's cores and rate, if they have changed."""
-        voters = rank_members(self._peers.list_admitted(self._catalog.list_voters()), "demands")
-        if voters[:1] != [self._peers.member]:
-            return
-        pools, now = self._scoring.placement.get_pools(), time.monotonic()
-        cores: defaultdict[tuple[str, str], float] = defaultdict(float)
-        rates: defaultdict[tuple[str, str], float] = defaultdict(float)
-        reports = await self._gather_reports(with_processes=False)
-        for member, report in reports.items():
-            for name, load in report.loads.items():
-                cores[name, pools[member]] += load.core_count
-                rates[name, pools[member]] += load.parts_per_second
-        puts = self._core_filter.encode_changes(self._catalog.demands, cores, now)
-        puts |= self._rate_filter.encode_changes(self._catalog.rates, rates, now)
-        if puts:
-            items = list(puts.items())
-            for start in range(0, len(items), _DEMAND_BATCH_SIZE):
-                await self._coordinator.write_catalog(
-                    {}, dict(items[start : start + _DEMAND_BATCH_SIZE])
-                )
-        await asyncio.sleep(sum(member.scoring for member in reports) / _MAX_REPORTS_PER_SECOND)

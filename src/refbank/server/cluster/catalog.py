@@ -97,6 +97,14 @@ class Rollback(msgspec.Struct, frozen=True, kw_only=True):
     reported_at: float
 
 
+class LinkLimit(msgspec.Struct, frozen=True):
+    """What the links of a part type's replicas in one pool carried when they refused parts."""
+
+    bytes_per_second: float  # of one replica
+    replica_count: int  # at the first measurement
+    total_bytes_per_second: float  # the most that all replicas have admitted since then
+
+
 def _may_follow(head: Head | None, earlier: Head) -> bool:
     return head is not None and (head.version > earlier.version or head.digest == earlier.digest)
 
@@ -238,6 +246,7 @@ class Catalog:
         self.moves: dict[str, Move] = {}
         self.demands: dict[str, dict[str, float]] = {}
         self.rates: dict[str, dict[str, float]] = {}
+        self.link_limits: dict[str, dict[str, LinkLimit]] = {}
         self.revoked_ids: set[str] = set()  # of this catalog, and of every earlier one on this node
         self.lost_revoked_ids: set[str] = set()  # those that a recovery or a rollback has dropped
         self._revocation_proofs: tuple[CatalogUpdate, ...] = ()
@@ -707,6 +716,7 @@ class Catalog:
         self.moves = update_values(self.moves, keys.MOVES, Move)
         self.demands = update_values(self.demands, keys.DEMANDS, dict[str, float])
         self.rates = update_values(self.rates, keys.RATES, dict[str, float])
+        self.link_limits = update_values(self.link_limits, keys.LINK_LIMITS, dict[str, LinkLimit])
         recorded = update_values(self._recorded_revocations, keys.REVOCATIONS, bool)
         if recorded is not self._recorded_revocations or self.lost_revoked_ids:
             self._recorded_revocations = recorded

@@ -25,6 +25,7 @@ TOMBSTONES = "catalog/tombstones/"  # by name: a list of its deleted part types
 FEATURE_LEVEL = "catalog/feature-level"  # that every member supports
 DEMANDS = "catalog/demands/"  # cores that a part type's scoring uses at each site
 RATES = "catalog/rates/"  # its parts per second at each site
+LINK_LIMITS = "catalog/link-limits/"  # what its replicas' links carry, once they were saturated
 REVOCATIONS = "catalog/revocations/"
 RECEIPT_KEYS = "catalog/receipt-keys/"  # public keys of the clusters that this one restores
 ROLLBACKS = "catalog/rollbacks/"  # while present, the part type's ledger and head do not change
@@ -84,6 +85,7 @@ def list_part_type_keys(part_type: str) -> list[str]:
         CREATION_EPOCHS,
         DEMANDS,
         RATES,
+        LINK_LIMITS,
         REMOVAL_MARKERS,
         COPY_WAITS,
         PENDING,

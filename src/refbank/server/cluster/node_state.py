@@ -34,3 +34,6 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     upload_space_bytes: int | None = None  # on a storage node's disk; None in release 0.5.0
     # The part types whose merge on this node is late, each with whether it lacks CPU time.
     late_merges: dict[str, bool] = {}
+    # The part types to which it has just been receiving large uploads, whose merges wait for those.
+    receiving: frozenset[str] = frozenset()
+    surging_names: tuple[str, ...] = ()  # part types that may need more replicas; see demands.py

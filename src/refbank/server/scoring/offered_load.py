@@ -5,6 +5,7 @@ from __future__ import annotations
 import statistics
 import threading
 from collections import defaultdict
+from collections.abc import Collection
 
 import msgspec
 
@@ -30,6 +31,13 @@ class OfferedLoad(msgspec.Struct, frozen=True, kw_only=True):
     admitted_bytes_per_second: float = 0.0
     refused_parts_per_second: float = 0.0
     refused_bytes_per_second: float = 0.0
+    faulty_parts_per_second: float = 0.0  # of the offered ones, from stations beyond the allowance
+
+
+def compute_allowed_rate(station_rates: Collection[float]) -> float:
+    """Return the most parts per second that an ordinary station sends to one node."""
+    median_rate = statistics.median_low(station_rates or [0.0])
+    return max(_ALLOWED_PARTS_PER_SECOND, _ALLOWED_RATIO_TO_MEDIAN * median_rate)
 
 
 def _create_sums() -> list[float]:
@@ -82,12 +90,12 @@ class OfferedLoads:
                 rows[key].append(sums)
         rates = {k: [sum(c) / seconds for c in zip(*v, strict=True)] for k, v in rows.items()}
         station_rates = [values[0] for key, values in rates.items() if key[1] is not None]
-        median_rate = statistics.median_low(station_rates or [0.0])
-        allowed_rate = max(_ALLOWED_PARTS_PER_SECOND, _ALLOWED_RATIO_TO_MEDIAN * median_rate)
+        allowed_rate = compute_allowed_rate(station_rates)
         totals: defaultdict[str, list[float]] = defaultdict(_create_sums)
         for (part_type, station_id), values in rates.items():
             if station_id is not None and values[0] > allowed_rate:
                 values[:2] = allowed_rate, values[1] * allowed_rate / values[0]
+                values[-1] = allowed_rate
             totals[part_type] = [a + b for a, b in zip(totals[part_type], values, strict=True)]
         return {
             part_type: OfferedLoad(**dict(zip(OfferedLoad.__struct_fields__, values, strict=True)))

@@ -14,8 +14,9 @@ from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.manifests import Manifest
 from refbank.protocol.messages import Member, Replica, Route
 from refbank.server.cluster.broadcast import call_until_enough
-from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, Catalog
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, FEATURE_LEVEL_0_7, Catalog
 from refbank.server.cluster.peers import NodeState, Peers, rank_members
+from refbank.server.concurrency import Signal
 from refbank.server.scoring.planning import Assignment, Host
 from refbank.server.scoring.pool_plan import CENTRAL_POOL, MAX_INLINE_DEMAND_COUNT, PoolPlan
 from refbank.system.files import read_checked_file
@@ -35,6 +36,7 @@ class StageRequest(msgspec.Struct, frozen=True, kw_only=True):
 class Placement:
     def __init__(self, catalog: Catalog, peers: Peers) -> None:
         self._catalog, self._peers = catalog, peers
+        self.surge_planned = Signal()  # A plan on another thread has ended.
         self._plans: dict[str, PoolPlan] = {}
         self._hosts: dict[Member, tuple[NodeState, Host]] = {}  # the last one of each node
         self._redundancy_checks: dict[str, tuple[float, bool]] = {}  # by node ID, with the time
@@ -66,6 +68,7 @@ class Placement:
                 loaded_counts | state.loading,
                 state.shard_limits,
                 frozenset(state.loading),
+                state.feature_level >= FEATURE_LEVEL_0_7,
             )
             host = host if host is not None and host == new_host else new_host
             self._hosts[member] = state, host
@@ -140,7 +143,7 @@ class Placement:
 
     def _update_plan(self, pool: str) -> PoolPlan:
         if pool not in self._plans:
-            self._plans[pool] = PoolPlan(pool, self._catalog)
+            self._plans[pool] = PoolPlan(pool, self._catalog, self.surge_planned)
         self._plans[pool].update_plan(self._list_hosts(pool, ()))
         return self._plans[pool]
 

@@ -1,8 +1,9 @@
 """Keeps one pool's placement current at a cost that follows the change.
 
 A plan is a function of all hosts and all part types. A small one is computed whenever those change.
-A large one is computed on another thread, and at a bounded rate. Meanwhile a new part type is
-placed by itself beside the others. See journal/many-part-types.md.
+A large one is computed on another thread, and at a bounded rate, except for a bank that has
+suddenly become busy. Meanwhile a new part type is placed by itself beside the others.
+See journal/many-part-types.md.
 """
 
 from __future__ import annotations
@@ -15,8 +16,9 @@ from dataclasses import replace
 
 from refbank.protocol.messages import Member
 from refbank.server.cluster.catalog import Catalog
-from refbank.server.concurrency import SingleFlight
+from refbank.server.concurrency import Signal, SingleFlight
 from refbank.server.mappings import apply_item_changes
+from refbank.server.scoring.node_loads import SATURATED_UTILIZATION
 from refbank.server.scoring.planning import (
     Assignment,
     Demand,
@@ -52,7 +54,7 @@ def _compute_plan(
 
 
 class PoolPlan:
-    def __init__(self, pool: str, catalog: Catalog) -> None:
+    def __init__(self, pool: str, catalog: Catalog, surge_planned: Signal) -> None:
         self._pool, self._catalog, self._changes = pool, catalog, catalog.watch_part_types()
         # Both mappings are replaced when they change.
         self.assignments: dict[str, Assignment] = {}
@@ -61,6 +63,7 @@ class PoolPlan:
         self._hosts: Sequence[Host] = ()  # as of the last update
         self._planned_inputs: tuple[Sequence[Host], object] | None = None
         self._tasks, self._next_plan_at = SingleFlight(), 0.0
+        self._has_surge, self._surge_planned = False, surge_planned  # since the last plan's start
 
     @property
     def has_current_hosts(self) -> bool:
@@ -101,6 +104,7 @@ class PoolPlan:
 
     async def _plan_in_background(self) -> None:
         inputs = self._hosts, self._demands
+        had_surge, self._has_surge = self._has_surge, False
 
         def compute_timed_plan() -> tuple[dict[str, Assignment], Counter[Member], float]:
             started_at = time.thread_time()
@@ -110,10 +114,27 @@ class PoolPlan:
         self.assignments, self._used_bytes, self._planned_inputs = plan, used_bytes, inputs
         self._place_changed_banks(sorted(plan.keys() ^ self._demands.keys()))
         self._next_plan_at = time.monotonic() + min(_PAUSE_RATIO * seconds, _MAX_PAUSE_SECONDS)
+        if had_surge or self._has_surge:
+            self._surge_planned.notify()
+
+    def _is_surge(self, demand: Demand | None) -> bool:
+        """Return whether `demand` has risen, and saturates the bank's planned replicas."""
+        if demand is None or (previous := self._demands.get(demand.name)) is None:
+            return False
+        if demand.core_count <= previous.core_count:
+            return False
+        assignment = self.assignments.get(demand.name, {})
+        replica_count = sum(map(len, assignment.values())) / demand.part_type.shard_count
+        return any(
+            demand.compute_utilization(host) > SATURATED_UTILIZATION * replica_count
+            for host in self._hosts
+            if host.member in assignment
+        )
 
     def update_plan(self, hosts: Sequence[Host]) -> None:
         demands = {name: self._create_demand(name) for name in sorted(self._changes.take_names())}
         changes = {n: d for n, d in demands.items() if _needs_other_plan(self._demands.get(n), d)}
+        self._has_surge |= any(map(self._is_surge, changes.values()))
         self._hosts, self._demands = hosts, apply_item_changes(self._demands, changes)
         inputs = hosts, self._demands
         if inputs == self._planned_inputs:
@@ -124,7 +145,7 @@ class PoolPlan:
             return
         if self._planned_inputs is not None and len(changes) <= MAX_INLINE_DEMAND_COUNT:
             self._place_changed_banks(list(changes))
-        if not self.has_current_hosts or time.monotonic() >= self._next_plan_at:
+        if self._has_surge or not self.has_current_hosts or time.monotonic() >= self._next_plan_at:
             self._tasks.start_task("planning the placement", self._plan_in_background)
 
     def find_assignment(

@@ -12,6 +12,7 @@ import numpy as np
 
 from refbank.protocol.messages import Credential
 from refbank.server.scoring.fair_queue import compute_allowance
+from refbank.server.scoring.offered_load import compute_allowed_rate
 from refbank.server.scoring.searches import SearchJob
 
 _WINDOW_SECONDS = 10.0
@@ -25,6 +26,11 @@ class ScoringLoad(msgspec.Struct, frozen=True, kw_only=True):
     parts_per_second: float  # live requests, whatever their number of patches
     core_count: float  # that calls for replicas
     latency_p99_seconds: float
+    # A node of release 0.6.0 omits the following.
+    background_core_count: float = 0.0  # of `core_count`
+    faulty_core_count: float = 0.0  # of `core_count`, for stations beyond an allowance
+    faulty_parts_per_second: float = 0.0  # of `parts_per_second`, those within their allowance
+    excess_parts_per_second: float = 0.0  # and those beyond it
 
 
 class _Sample(NamedTuple):
@@ -43,20 +49,26 @@ def compute_demand_seconds(job: SearchJob, thread_count: int) -> float:
 def _summarize_samples(samples: Sequence[_Sample], seconds: float) -> ScoringLoad:
     """A station beyond the allowance is faulty: it is no sign of demand, and waits by design."""
     core_counts: defaultdict[str, float] = defaultdict(float)
+    station_rates: defaultdict[str, float] = defaultdict(float)
     for sample in samples:
         core_counts[sample.caller.credential_id] += sample.thread_seconds / seconds
+        if sample.caller.role == "station":
+            station_rates[sample.caller.credential_id] += sample.part_count / seconds
     allowance = compute_allowance(core_counts.values())
-    station_ids = {s.caller.credential_id for s in samples if s.caller.role == "station"}
-    faulty_ids = {key for key in station_ids if core_counts[key] > allowance}
-    latencies = [
-        s.latency_seconds
-        for s in samples
-        if s.latency_seconds is not None and s.caller.credential_id not in faulty_ids
-    ]
+    delayed_ids = {key for key in station_rates if core_counts[key] > allowance}
+    allowed_rate = compute_allowed_rate(station_rates.values())
+    faulty_ids = delayed_ids | {key for key, rate in station_rates.items() if rate > allowed_rate}
+    ordinary = [s for s in samples if s.caller.credential_id not in delayed_ids]
+    latencies = [s.latency_seconds for s in ordinary if s.latency_seconds is not None]
+    background_seconds = sum(s.thread_seconds for s in ordinary if s.latency_seconds is None)
     return ScoringLoad(
         parts_per_second=sum(sample.part_count for sample in samples) / seconds,
-        core_count=sum(allowance if key in faulty_ids else n for key, n in core_counts.items()),
+        core_count=sum(allowance if key in delayed_ids else n for key, n in core_counts.items()),
         latency_p99_seconds=float(np.quantile(latencies, 0.99)) if latencies else 0.0,
+        background_core_count=background_seconds / seconds,
+        faulty_core_count=sum(min(core_counts[key], allowance) for key in faulty_ids),
+        faulty_parts_per_second=sum(min(station_rates[key], allowed_rate) for key in faulty_ids),
+        excess_parts_per_second=sum(max(station_rates[k] - allowed_rate, 0) for k in faulty_ids),
     )
 
 

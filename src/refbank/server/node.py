@@ -29,6 +29,7 @@ from refbank.server.channels.holders import Holders
 from refbank.server.channels.promoter import REVIEW_INTERVAL_SECONDS, Promoter
 from refbank.server.channels.promotions import Promotions
 from refbank.server.channels.protection_monitor import ProtectionMonitor
+from refbank.server.chunks.digests import compile_chunk_kernel
 from refbank.server.cluster.administration import repeat_lost_revocations
 from refbank.server.cluster.backups import MAINTENANCE_INTERVAL_SECONDS, Backups
 from refbank.server.cluster.catalog import CATALOG_FILE_NAME, FEATURE_LEVEL, Catalog
@@ -373,6 +374,7 @@ class Node:
     async def _compile_kernels(self) -> None:
         try:
             await asyncio.to_thread(compile_kernels)
+            await asyncio.to_thread(compile_chunk_kernel)
         except KernelCheckError as error:
             logger.critical("the node stops: %s", error)
             raise
@@ -404,7 +406,6 @@ class Node:
             run_periodically(self.host.update_shards, 1.0, self.scoring.placement.surge_planned),
             run_periodically(self.host.follow_changes, 60.0, changed),
             run_periodically(self.host.delete_cached_blobs, 30.0),
-            run_periodically(self._downloader.stop_idle_workers, 60.0),
             run_periodically(self.archives.scrub_blobs, 20.0),
             run_periodically(self.archives.delete_directories, 5.0, changed, 0.5),
         ]
@@ -483,7 +484,6 @@ class Node:
             await self.backlog.workers.stop_idle_workers(0.0)
             await self.archives.batches.workers.stop_idle_workers(0.0)
             await self._compactor.workers.stop_idle_workers(0.0)
-            await self._downloader.stop_idle_workers(0.0)
             await self.transport.close()
             if self._store is not None:
                 await self._store.close()

@@ -199,7 +199,7 @@ class AtomicFile:
 
     def __init__(self, directory: Path) -> None:
         descriptor, name = tempfile.mkstemp(dir=directory, suffix=self.SUFFIX)
-        self._directory, self._path = directory, Path(name)
+        self._directory, self.path = directory, Path(name)
         self._file = os.fdopen(descriptor, "wb", buffering=0)
         self._is_renamed = False
 
@@ -212,7 +212,7 @@ class AtomicFile:
         """Without `syncs_directory`, the name is durable only after the caller's sync."""
         os.fsync(self._file.fileno())
         self._file.close()
-        _rename_file(self._path, path)
+        _rename_file(self.path, path)
         self._is_renamed = True
         if syncs_directory:
             sync_directory(path.parent)
@@ -224,7 +224,7 @@ class AtomicFile:
         """Release the file. After `commit`, the published file stays."""
         self._file.close()
         if not self._is_renamed:
-            delete_unused_file(self._path)
+            delete_unused_file(self.path)
 
 
 def write_file_atomically(path: Path, data: bytes, *, syncs_directory: bool = True) -> None:

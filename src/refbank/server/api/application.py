@@ -32,6 +32,7 @@ from refbank.server.api.backups import DECISION_CALLS, BackupApi, add_backup_sta
 from refbank.server.api.body_memory import MemoryBudget, Reservation
 from refbank.server.api.calibrations import CalibrationApi
 from refbank.server.api.channels import ChannelApi
+from refbank.server.api.chunks import ChunkApi
 from refbank.server.api.connections import Connection
 from refbank.server.api.console import (
     PAGE_FILES,
@@ -291,6 +292,7 @@ def list_endpoints(node: Node) -> list[Endpoint]:
         VersionGapApi,
         MonitoringApi,
         InternalApi,
+        ChunkApi,
     )
     return [endpoint for api in apis for endpoint in api(node).list_endpoints()]
 

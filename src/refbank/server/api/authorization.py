@@ -16,6 +16,8 @@ from refbank.protocol.messages import ClusterStatus, Credential, Member
 from refbank.protocol.scores import SHARD_SCORES_PATH
 from refbank.server.api.console import PAGE_FILES
 from refbank.server.api.routes import PART_TYPE, Endpoint
+from refbank.server.chunks.connection import CHUNKS_PATH
+from refbank.server.chunks.offers import OFFER_PATH
 from refbank.server.cluster.catalog import Catalog
 from refbank.server.cluster.peers import HEARTBEAT_PATH
 from refbank.server.distribution.report_batches import BATCH_PATH
@@ -79,6 +81,8 @@ SCORER_CALLS = frozenset(
         ("GET", "/internal/report"),
         ("GET", "/internal/catalog"),
         ("GET", "/internal/part-types/{part_type}/blobs/{digest}"),
+        ("GET", OFFER_PATH),
+        ("GET", CHUNKS_PATH),
         ("GET", PART_TYPE + "/versions/{version}/manifest"),
         ("GET", PART_TYPE + "/versions/{version}/router"),
     }

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import sys
 import time
 from typing import cast
 
@@ -57,6 +58,10 @@ class CatalogQuery(msgspec.Struct, frozen=True):
     epoch: int = 0
     revision: int = 0
     is_cached: bool = False  # As in a heartbeat, the answer then needs no quorum.
+
+
+class BlobQuery(msgspec.Struct, frozen=True):
+    max_bytes: int = sys.maxsize  # The response for a larger blob has only its size.
 
 
 class InternalApi:
@@ -197,7 +202,10 @@ class InternalApi:
         if has_range:  # A plant's node asks.
             return await self._node.blob_sender.send_blob(request, archive, validate_digest(digest))
         size = archive.store.blobs.measure_blob(digest)
-        response = web.StreamResponse(headers={"Content-Type": BINARY_TYPE, SIZE_HEADER: str(size)})
+        headers = {"Content-Type": BINARY_TYPE, SIZE_HEADER: str(size)}
+        if size > parse_parameters(request.query, BlobQuery).max_bytes:
+            return web.Response(headers=headers)
+        response = web.StreamResponse(headers=headers)
         await response.prepare(request)
         chunks = archive.store.blobs.read_chunks(digest)
         # The receiver rejects a truncated response.

@@ -1,16 +1,12 @@
-"""Writes another node's blob to the disk. A worker process imports it, so it stays light."""
+"""Writes another node's blob to the disk, from one response on the event loop."""
 
 from __future__ import annotations
 
 import asyncio
-import math
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing, closing
 from pathlib import Path
 
-import uvloop
-
-from refbank.errors import NotFoundError, UnavailableError
 from refbank.protocol.transport import Transport
 from refbank.replication.hedged_reads import SourceRates, read_hedged
 from refbank.storage.blobs import BlobWriter
@@ -19,9 +15,6 @@ from refbank.storage.directories import LocalDirectory
 SIZE_HEADER = "Refbank-Blob-Bytes"  # not Content-Length, since a corrupt blob ends early
 _TRANSFER_TIMEOUT_SECONDS, _IDLE_TIMEOUT_SECONDS = 3600.0, 60.0
 _WRITE_BYTES = 2**20
-
-
-_worker_rates = SourceRates()
 
 
 class BlobTooLargeError(Exception):
@@ -37,11 +30,12 @@ async def write_blob(
     directory: Path,
     digest: str,
     rates: SourceRates,
-    max_bytes: float = math.inf,
+    max_bytes: int | None = None,
 ) -> None:
     """Store the blob durably. Raises UnavailableError unless it matches `digest`.
 
-    The other `urls` are read only if the first is late.
+    The other `urls` are read only if the first is late. Raises BlobTooLargeError above
+    `max_bytes`.
     """
 
     async def read_source(url: str, offset: int) -> AsyncGenerator[bytes]:
@@ -49,12 +43,13 @@ async def write_blob(
             url,
             "GET",
             path,
+            query={"max_bytes": max_bytes},
             headers={"Range": f"bytes={offset}-"} if offset else None,
             timeout_seconds=_TRANSFER_TIMEOUT_SECONDS,
             idle_timeout_seconds=_IDLE_TIMEOUT_SECONDS,
         ) as response:
-            if (size_bytes := int(response.headers.get(SIZE_HEADER, 0))) > max_bytes:
-                response.close()
+            size_bytes = int(response.headers.get(SIZE_HEADER, 0))
+            if max_bytes is not None and size_bytes > max_bytes:
                 raise BlobTooLargeError(url, size_bytes)
             async for chunk in response.content.iter_any():
                 yield chunk
@@ -69,26 +64,3 @@ async def write_blob(
                     buffer = bytearray()
             await asyncio.to_thread(writer.write, memoryview(buffer))
             await asyncio.to_thread(writer.commit, digest)
-
-
-def download_blob(
-    headers_by_url: Mapping[str, Mapping[str, str]],
-    path: str,
-    ca_certificate: Path | str | None,
-    directory: Path,
-    digest: str,
-) -> str | None:
-    """Return the reason if the node at the first URL did not deliver the blob."""
-
-    async def download() -> None:
-        transport = Transport(headers_by_url.__getitem__, ca_certificate, is_node=True)
-        try:
-            await write_blob(transport, [*headers_by_url], path, directory, digest, _worker_rates)
-        finally:
-            await transport.close()
-
-    try:
-        uvloop.run(download())
-    except (UnavailableError, NotFoundError) as error:
-        return str(error)
-    return None

@@ -1,31 +1,24 @@
-"""Downloads a node's blobs, the large ones outside of its scoring process.
-
-`ssl` exchanges the GIL for each record of 16 kB, which delays live parts and heartbeats. See
-journal/fleet-downloads.md.
-"""
+"""What all of a node's blob downloads share: the sources' rates, the order, and the disk space."""
 
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import shutil
 import time
-from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from refbank.banks.disk_space import InsufficientSpaceError
-from refbank.errors import UnavailableError
 from refbank.lateness import EXPECTED_BYTES_PER_SECOND, Deadline
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.transport import Transport
 from refbank.replication.hedged_reads import SourceRates
-from refbank.server.archive.blob_download import BlobTooLargeError, write_blob
 from refbank.server.concurrency import Signal
-from refbank.server.workers.pool import WorkerPool
 
 CACHE_RESERVE_BYTES = 2**28  # that cached bases leave free, for deltas and the node's own files
-_MAX_INLINE_BYTES = 2**22  # A worker's start or handshake would cost more than it saves.
-_MAX_UPLOAD_BYTES = MAX_CONTRIBUTION_BYTES  # An acknowledgement must not wait for a worker.
+MAX_LARGE_DOWNLOAD_COUNT = 16  # Each has up to a dozen threads.
+_MAX_DELTA_BYTES = MAX_CONTRIBUTION_BYTES  # A smaller blob does not wait for other banks' bases.
 
 
 async def _check_cache_space(directory: Path, size_bytes: int, kept_bytes: int) -> None:
@@ -41,48 +34,28 @@ class Downloader:
     def __init__(self, transport: Transport) -> None:
         self.transport = transport
         self.count_kept_bytes: Callable[[float], int] = lambda now: 0  # see DiskAccount
-        # Deltas have their own workers, so that a publication does not wait for others' bases.
-        # So has each source URL, so that it does not wait for a node with a slow link.
-        self._delta_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
-        self._base_workers: defaultdict[str, WorkerPool] = defaultdict(WorkerPool)
+        # By whether the blob is a cache, so that a storage group's copy waits for no replica.
+        self._slots = [asyncio.Semaphore(MAX_LARGE_DOWNLOAD_COUNT) for _ in range(2)]
         self.rates = SourceRates()
         self._base_queue, self._base_ended = asyncio.Lock(), Signal()
         self._cached_bases: dict[Deadline, int] = {}  # the size of each running download
 
-    async def download_blob(
-        self, urls: Sequence[str], path: str, directory: Path, digest: str, *, is_cache: bool
-    ) -> None:
-        """Download from the first of `urls`, and continue at another if that is late.
-
-        Raises UnavailableError or NotFoundError; with `is_cache`, InsufficientSpaceError.
-        """
-        max_bytes = _MAX_INLINE_BYTES if is_cache else _MAX_UPLOAD_BYTES
-        try:
-            return await write_blob(
-                self.transport, urls, path, directory, digest, self.rates, max_bytes
-            )
-        except BlobTooLargeError as error:
-            url, size_bytes = error.url, error.size_bytes
-
-        async def download_in_worker(workers: WorkerPool) -> None:
-            headers = {key: self.transport.create_headers(key) for key in (url, *urls)}
-            function_name = "refbank.server.archive.blob_download:download_blob"
-            arguments = headers, path, self.transport.ca_certificate, directory, digest
-            if failure := await workers.run_function(str(directory), function_name, *arguments):
-                raise UnavailableError(failure)
-
+    @contextlib.asynccontextmanager
+    async def admit_large_blob(
+        self, directory: Path, size_bytes: int, *, is_cache: bool
+    ) -> AsyncIterator[None]:
+        """Wait for the download's turn. With `is_cache`, raises InsufficientSpaceError."""
         if is_cache:
             await _check_cache_space(directory, size_bytes, self.count_kept_bytes(time.monotonic()))
-        if size_bytes <= _MAX_UPLOAD_BYTES:
-            return await download_in_worker(self._delta_workers[url])
-        if not is_cache:
-            return await download_in_worker(self._base_workers[url])
-        deadline = await self._reserve_cached_base(directory, size_bytes)
+        is_base = is_cache and size_bytes > _MAX_DELTA_BYTES
+        deadline = await self._reserve_cached_base(directory, size_bytes) if is_base else None
         try:
-            return await download_in_worker(self._base_workers[url])
+            async with self._slots[is_cache]:
+                yield
         finally:
-            del self._cached_bases[deadline]
-            self._base_ended.notify()
+            if deadline is not None:
+                del self._cached_bases[deadline]
+                self._base_ended.notify()
 
     async def _reserve_cached_base(self, directory: Path, size_bytes: int) -> Deadline:
         """Wait until the earlier bases are complete or late, so the first bank is ready sooner."""
@@ -97,7 +70,3 @@ class Downloader:
             deadline.start_step(size_bytes / EXPECTED_BYTES_PER_SECOND, now)
             self._cached_bases[deadline] = size_bytes
             return deadline
-
-    async def stop_idle_workers(self, idle_seconds: float = 600.0) -> None:
-        for workers in [*self._delta_workers.values(), *self._base_workers.values()]:
-            await workers.stop_idle_workers(idle_seconds)

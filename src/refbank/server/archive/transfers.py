@@ -14,6 +14,7 @@ from blake3 import blake3
 from refbank.banks.packing import select_missing_packs, summarize_packs
 from refbank.concurrency import gather_or_cancel
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES
 from refbank.protocol.messages import Member
 from refbank.protocol.packs import PackSummary
 from refbank.replication.downloads import (
@@ -23,13 +24,15 @@ from refbank.replication.downloads import (
     retry_while_pending,
 )
 from refbank.replication.reconstruction import Reconstructor
+from refbank.server.archive.blob_download import BlobTooLargeError, write_blob
+from refbank.server.archive.chunk_transfers import ChunkTransfers
 from refbank.server.archive.downloader import Downloader
 from refbank.server.archive.small_blobs import (
     MAX_SMALL_BLOB_COUNT,
     SMALL_BLOBS_PATH,
     store_small_blobs,
 )
-from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6
+from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.distribution_tree import list_plant_nodes
 from refbank.server.cluster.peers import rank_members
@@ -44,6 +47,10 @@ _CONCURRENT_TRANSFER_COUNT = 8
 _CONCURRENT_PACK_COUNT = 4
 _SMALL_BLOB_TIMEOUT_SECONDS = 30.0
 _BUNDLE_TIMEOUT_SECONDS = 2.0  # after which each blob is fetched by itself, from any node
+_CHUNK_SOURCE_COUNT = 3  # of the holders
+# A replica reads a blob in one response, which saves connections, unless that would occupy its
+# event loop, or the storage nodes would send too much to all replicas together.
+_MIN_WHOLE_BYTES, _MAX_WHOLE_BYTES, _MAX_TOTAL_WHOLE_BYTES = 2**19, 2**22, 2**24
 _MANY_BLOB_COUNT = 512  # If more are missing, copying packs is likely to be faster.
 
 
@@ -59,12 +66,16 @@ class BlobFetcher:
         # Outside the storage group's sites, transfers resume and can be read while they arrive.
         self.downloads: dict[str, Download] = {}
         self.progress = Signal()
+        self.chunks = ChunkTransfers(part_type, blobs, coordinator, self.progress)
         thread_count = max(count_available_cores() // 2, 1)
         self._reconstructor = Reconstructor(blobs, self.fetch_blobs, thread_count)
 
     @property
     def _is_holder(self) -> bool:
         return self._peers.member.group in self._catalog.list_holding_groups(self._part_type)
+
+    def is_fetching(self, digest: str) -> bool:
+        return f"fetch of {digest}" in self._transfers.tasks
 
     def start_fetch(self, digest: str, source_id: str | None = None) -> asyncio.Task[None]:
         """Return the task that fetches `digest`. `progress` is notified when it has ended."""
@@ -238,7 +249,11 @@ class BlobFetcher:
                 if await asyncio.to_thread(self._blobs.__contains__, digest):
                     return None
                 with suppress(UnavailableError, NotFoundError):
-                    return await self._peers.watch_call(member, download(member, digest, is_relay))
+                    try:
+                        call = download(member, digest, is_relay)
+                        return await self._peers.watch_call(member, call)
+                    except BlobTooLargeError as error:
+                        return await self._download_large_blob(member, digest, error.size_bytes)
         finally:
             self.downloads.pop(digest, None)
         raise MissingBlobError(digest)
@@ -262,12 +277,58 @@ class BlobFetcher:
         else:
             await self._reconstructor.fetch_blob(download, remote)
 
-    async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
-        part_type = self._catalog.part_types.get(self._part_type)
-        await self._downloader.download_blob(
+    @property
+    def _is_cache(self) -> bool:
+        return self._part_type in self._catalog.part_types and not self._is_holder
+
+    def _compute_max_whole_bytes(self) -> int:
+        if not self._is_cache:
+            return MAX_CONTRIBUTION_BYTES
+        states = filter(None, map(self._peers.get_state, self._catalog.list_members()))
+        count = sum(self._part_type in s.loaded or self._part_type in s.loading for s in states)
+        return min(max(_MAX_TOTAL_WHOLE_BYTES // (count or 1), _MIN_WHOLE_BYTES), _MAX_WHOLE_BYTES)
+
+    async def _download_whole_blob(
+        self, member: Member, digest: str, max_bytes: int | None
+    ) -> None:
+        await write_blob(
+            self._downloader.transport,
             [member.url, *self._list_other_urls(member, digest)],
             f"/internal/part-types/{self._part_type}/blobs/{digest}",
             self._blobs.directory,
             digest,
-            is_cache=part_type is not None and not self._is_holder,
+            self._downloader.rates,
+            max_bytes,
         )
+
+    async def _download(self, member: Member, digest: str, is_relay: bool) -> None:
+        await self._download_whole_blob(member, digest, self._compute_max_whole_bytes())
+
+    def _sends_chunks(self, member: Member) -> bool:
+        state = self._peers.get_state(member)
+        return (state or self._catalog).feature_level >= FEATURE_LEVEL_0_7
+
+    def _list_chunk_holders(self, member: Member, digest: str) -> list[Member]:
+        """Return `member`, which has the blob, and other holders that may have it soon."""
+        peers = self._peers
+        holders = [m for m, is_relay in self._list_sources(digest, None) if not is_relay]
+        holders = [m for m in holders if peers.get_state(m) and not peers.is_slow(m)]
+        others = [m for m in holders if m != member and self._sends_chunks(m)]
+        return [member, *others[: _CHUNK_SOURCE_COUNT - 1]]
+
+    async def _download_large_blob(self, member: Member, digest: str, size_bytes: int) -> None:
+        downloader, directory = self._downloader, self._blobs.directory
+        admission = downloader.admit_large_blob(directory, size_bytes, is_cache=self._is_cache)
+
+        async def download_chunks() -> None:
+            async with admission:
+                list_holders = functools.partial(self._list_chunk_holders, member, digest)
+                await self.chunks.fetch_blob(digest, downloader.transport, list_holders)
+
+        if self._sends_chunks(member):
+            key = f"download of the chunks of {digest}"
+            await asyncio.shield(self._transfers.start_task(key, download_chunks))
+        else:
+            async with admission:
+                call = self._download_whole_blob(member, digest, None)
+                await self._peers.watch_call(member, call)

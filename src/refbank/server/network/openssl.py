@@ -14,10 +14,11 @@ import os
 import socket
 import ssl
 from collections.abc import Callable
-from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint64, c_void_p
+from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint, c_uint64, c_ulong, c_void_p
 from pathlib import Path
 from typing import Any
 
+from refbank.protocol.handshakes import NODE_PROTOCOL
 from refbank.server.network.libc import get_address
 from refbank.server.network.streams import NativeRead, PythonTlsStream, Stream
 
@@ -25,6 +26,7 @@ from refbank.server.network.streams import NativeRead, PythonTlsStream, Stream
 _LIBRARY_NAME = "libssl.so.3"
 _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, then the parameters
     "TLS_server_method": (c_void_p,),
+    "TLS_client_method": (c_void_p,),
     "SSL_CTX_new": (c_void_p, c_void_p),
     "SSL_CTX_ctrl": (c_long, c_void_p, c_int, c_long, c_void_p),
     "SSL_CTX_set_options": (c_uint64, c_void_p, c_uint64),
@@ -33,6 +35,14 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, then the parameters
     "SSL_CTX_set_default_read_buffer_len": (None, c_void_p, c_size_t),
     "SSL_CTX_use_certificate_chain_file": (c_int, c_void_p, c_char_p),
     "SSL_CTX_use_PrivateKey_file": (c_int, c_void_p, c_char_p, c_int),
+    "SSL_CTX_load_verify_locations": (c_int, c_void_p, c_char_p, c_char_p),
+    "SSL_CTX_set_verify": (None, c_void_p, c_int, c_void_p),
+    "SSL_CTX_set_alpn_protos": (c_int, c_void_p, c_char_p, c_uint),
+    "SSL_ctrl": (c_long, c_void_p, c_int, c_long, c_char_p),
+    "SSL_get0_param": (c_void_p, c_void_p),
+    "X509_VERIFY_PARAM_set_flags": (c_int, c_void_p, c_ulong),
+    "X509_VERIFY_PARAM_set1_ip_asc": (c_int, c_void_p, c_char_p),
+    "X509_VERIFY_PARAM_set1_host": (c_int, c_void_p, c_char_p, c_size_t),
     "BIO_f_buffer": (c_void_p,),
     "BIO_new": (c_void_p, c_void_p),
     "BIO_new_ssl": (c_void_p, c_void_p, c_int),
@@ -51,6 +61,7 @@ _MAX_SHORT_BYTES = 2**15  # Exchanging the GIL would take longer than such a rea
 _SSL_CTRL_MODE, _SSL_CTRL_SET_READ_AHEAD, _SSL_CTRL_SET_MIN_PROTO_VERSION = 33, 41, 123
 _SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER, _SSL_MODE_RELEASE_BUFFERS = 0x2, 0x10
 _SSL_FILETYPE_PEM, _BIO_FLAGS_SHOULD_RETRY, _BIO_C_DO_STATE_MACHINE = 1, 0x8, 101
+_SSL_VERIFY_PEER, _SSL_CTRL_SET_TLSEXT_HOSTNAME, _BIO_C_GET_SSL = 1, 55, 110
 _READ_AHEAD_BYTES = 2**16  # saves all but one of eight system calls
 
 logger = logging.getLogger(__name__)
@@ -66,12 +77,14 @@ class _Library:
 
 
 class _OpenSslStream(Stream):
-    def __init__(self, library: Any, context: int, connection: socket.socket) -> None:
+    def __init__(
+        self, library: Any, context: int, connection: socket.socket, *, is_client: bool = False
+    ) -> None:
         super().__init__(connection)
         self._library, self._has_failed = library, False
         parts = (
             library.BIO_new(library.BIO_f_buffer()),
-            library.BIO_new_ssl(context, 0),
+            library.BIO_new_ssl(context, is_client),
             library.BIO_new_socket(connection.fileno(), 0),
         )
         if not all(parts):
@@ -80,6 +93,22 @@ class _OpenSslStream(Stream):
             raise OSError("OpenSSL cannot allocate a session")
         self._writer = library.BIO_push(parts[1], parts[2])
         self._reader = library.BIO_push(parts[0], self._writer)
+
+    def require_host(self, host: str, verify_flags: int) -> None:
+        """Make a client's handshake fail unless the certificate names `host`."""
+        library, session, name = self._library, c_void_p(), host.encode("idna")
+        library.BIO_ctrl(self._writer, _BIO_C_GET_SSL, 0, ctypes.byref(session))
+        parameters = library.SSL_get0_param(session)
+        is_set = library.X509_VERIFY_PARAM_set_flags(parameters, verify_flags) and (
+            library.X509_VERIFY_PARAM_set1_ip_asc(parameters, name)
+            or (
+                name
+                and library.X509_VERIFY_PARAM_set1_host(parameters, name, len(name))
+                and library.SSL_ctrl(session, _SSL_CTRL_SET_TLSEXT_HOSTNAME, 0, name)
+            )
+        )
+        library.ERR_clear_error()
+        self._has_failed = not is_set
 
     def _check_result(self, bio: int, is_complete: bool) -> None:
         """Record the end of the stream, or a failure that the socket would not signal again."""
@@ -126,6 +155,18 @@ class _OpenSslStream(Stream):
         self._raise_if_failed()
         return max(count, 0)
 
+    def _read_blocking(self, buffer: memoryview) -> int:
+        self._raise_if_failed()
+        address = ctypes.byref(ctypes.c_char.from_buffer(buffer))
+        count: int = self._library.BIO_read_without_gil(self._reader, address, len(buffer))
+        self._check_result(self._reader, count == len(buffer))
+        return count
+
+    def send_all(self, data: bytes) -> None:
+        self._raise_if_failed()
+        if self._library.BIO_write_without_gil(self._writer, data, len(data)) != len(data):
+            raise ConnectionResetError("the connection has ended or timed out")
+
     def end_output(self) -> None:
         if not self._has_failed:
             self._library.BIO_ssl_shutdown(self._writer)
@@ -141,17 +182,18 @@ class _OpenSslStream(Stream):
         super().close()
 
 
-def _copy_context(library: Any, source: ssl.SSLContext, certificate: Path, key: Path) -> int:
+def _copy_context(
+    library: Any, method: int, source: ssl.SSLContext, load_files: Callable[[int], object]
+) -> int:
     """Return a context with the protocol versions, options and ciphers of `source`."""
-    context: int = library.SSL_CTX_new(library.TLS_server_method())
+    context: int = library.SSL_CTX_new(method)
     ciphers = ":".join(c["name"] for c in source.get_ciphers() if c["protocol"] != "TLSv1.3")
     version = max(source.minimum_version, ssl.TLSVersion.TLSv1_2)
     if not (
         context
         and library.SSL_CTX_ctrl(context, _SSL_CTRL_SET_MIN_PROTO_VERSION, version, None)
         and library.SSL_CTX_set_cipher_list(context, ciphers.encode())
-        and library.SSL_CTX_use_certificate_chain_file(context, os.fsencode(certificate))
-        and library.SSL_CTX_use_PrivateKey_file(context, os.fsencode(key), _SSL_FILETYPE_PEM)
+        and load_files(context)
     ):
         library.ERR_clear_error()
         raise OSError(f"{_LIBRARY_NAME} refused the settings of `ssl`")
@@ -170,10 +212,45 @@ def create_tls_factory(certificate: Path, private_key: Path) -> Callable[[socket
     context.load_cert_chain(certificate, private_key)
     context.options |= ssl.OP_NO_RENEGOTIATION
     context.num_tickets = 0  # No station resumes a session.
+
+    def load_files(copy: int) -> object:
+        return library.SSL_CTX_use_certificate_chain_file(
+            copy, os.fsencode(certificate)
+        ) and library.SSL_CTX_use_PrivateKey_file(copy, os.fsencode(private_key), _SSL_FILETYPE_PEM)
+
     try:
-        library = _Library()
-        copy = _copy_context(library, context, certificate, private_key)
+        library: Any = _Library()
+        copy = _copy_context(library, library.TLS_server_method(), context, load_files)
     except (OSError, AttributeError) as error:
         logger.warning("parts are received more slowly, through Python's ssl module: %s", error)
         return functools.partial(PythonTlsStream, context)
     return functools.partial(_OpenSslStream, library, copy)
+
+
+def create_tls_client_factory(
+    ca_certificate: Path | str | None,
+) -> Callable[[socket.socket, str], Stream]:
+    """Return a function that starts a node's client side of TLS with a host, and verifies that."""
+    context = ssl.create_default_context(cafile=ca_certificate)
+    context.set_alpn_protocols(protocols := ["http/1.1", NODE_PROTOCOL])
+    paths = (ca_certificate, None) if ca_certificate else ssl.get_default_verify_paths()[:2]
+
+    def load_files(copy: int) -> object:
+        return library.SSL_CTX_load_verify_locations(copy, *(p and os.fsencode(p) for p in paths))
+
+    try:
+        library: Any = _Library()
+        copy = _copy_context(library, library.TLS_client_method(), context, load_files)
+    except (OSError, AttributeError) as error:
+        logger.warning("blobs are received more slowly, through Python's ssl module: %s", error)
+        return functools.partial(PythonTlsStream, context)
+    library.SSL_CTX_set_verify(copy, _SSL_VERIFY_PEER, None)
+    encoded = b"".join(bytes([len(name)]) + name.encode() for name in protocols)
+    library.SSL_CTX_set_alpn_protos(copy, encoded, len(encoded))
+
+    def create_stream(connection: socket.socket, host: str) -> Stream:
+        stream = _OpenSslStream(library, copy, connection, is_client=True)
+        stream.require_host(host, context.verify_flags)
+        return stream
+
+    return create_stream

@@ -1,14 +1,18 @@
-"""Non-blocking byte streams on a socket, plain or with TLS. One thread at a time may use one."""
+"""Byte streams on a socket, plain or with TLS. One thread at a time may use one.
+
+A stream is non-blocking until `start_blocking`. Only `read_exactly` and `send_all` then do I/O.
+"""
 
 from __future__ import annotations
 
 import contextlib
 import socket
 import ssl
+import struct
 from collections import deque
 from typing import NamedTuple, cast
 
-_WRITE_BYTES = 2**18
+_WRITE_BYTES, _RECORD_BYTES = 2**18, 2**14
 
 
 class NativeRead(NamedTuple):
@@ -73,6 +77,24 @@ class Stream:
             if remainder := self._output.popleft()[count:]:
                 self._output.appendleft(remainder)
 
+    def start_blocking(self, timeout_seconds: int) -> None:
+        """A read or a write then fails if no byte moves for `timeout_seconds`."""
+        self.socket.setblocking(True)
+        for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+            self.socket.setsockopt(socket.SOL_SOCKET, option, struct.pack("ll", timeout_seconds, 0))
+
+    def _read_blocking(self, buffer: memoryview) -> int:
+        return self.socket.recv_into(buffer, 0, socket.MSG_WAITALL)
+
+    def read_exactly(self, buffer: memoryview) -> None:
+        while buffer:
+            if (count := self._read_blocking(buffer)) <= 0:
+                raise ConnectionResetError("the connection has ended or timed out")
+            buffer = buffer[count:]
+
+    def send_all(self, data: bytes) -> None:
+        self.socket.sendall(data)
+
     def end_output(self) -> None:
         """Tell a TLS peer that the following close is no truncation."""
 
@@ -84,10 +106,25 @@ class Stream:
 class PythonTlsStream(Stream):
     """TLS through `ssl`, which releases the GIL for each record of 16 kB. See openssl.py."""
 
-    def __init__(self, context: ssl.SSLContext, connection: socket.socket) -> None:
+    def __init__(
+        self, context: ssl.SSLContext, connection: socket.socket, host: str | None = None
+    ) -> None:
+        """With `host`, it is the client of that server."""
         super().__init__(
-            context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)
+            context.wrap_socket(
+                connection, host is None, do_handshake_on_connect=False, server_hostname=host
+            )
         )
+
+    def start_blocking(self, timeout_seconds: int) -> None:
+        self.socket.settimeout(timeout_seconds)
+
+    def _read_blocking(self, buffer: memoryview) -> int:
+        return self.socket.recv_into(buffer)
+
+    def send_all(self, data: bytes) -> None:
+        for start in range(0, len(data), _RECORD_BYTES):  # The timeout covers a whole call.
+            self.socket.sendall(data[start : start + _RECORD_BYTES])
 
     def continue_handshake(self) -> bool:
         try:

@@ -1,0 +1,1 @@
+"""Spreads a large blob in verified chunks, which its receivers pass on to each other."""

@@ -56,6 +56,34 @@ async def test_a_record_is_on_a_majority_with_its_patches_and_starts_no_version(
     assert await RecordSet(nodes[1].archive).read_latest() == {"part/a": record}
 
 
+async def test_an_added_record_waits_for_a_locked_round(nodes, monkeypatch):
+    """A stream of them would otherwise fail every commit."""
+    lease, is_waiting = await nodes[0].take_lease(), asyncio.Event()
+    await lease.lock_tail([], may_take_lease=False)
+    wait_until_unlocked = RecordSet._wait_until_unlocked
+
+    async def report_wait(*arguments):
+        is_waiting.set()
+        await wait_until_unlocked(*arguments)
+
+    monkeypatch.setattr(RecordSet, "_wait_until_unlocked", report_wait)
+    addition = asyncio.create_task(RecordSet(nodes[1].archive).add_records([create_entry()]))
+    waiting = asyncio.create_task(is_waiting.wait())
+    await asyncio.wait([addition, waiting], return_when=asyncio.FIRST_COMPLETED)
+    assert await list_records(nodes[0]) == []
+    await lease.unlock_tail()
+    await addition
+    assert len(await list_records(nodes[0])) == 1
+
+
+@pytest.mark.parametrize(("value", "wait_seconds"), [(keys.RESTORE_HOLD, 1e6), (b"1", 0.0)])
+async def test_no_lock_keeps_a_record_out_for_good(nodes, monkeypatch, value, wait_seconds):
+    monkeypatch.setattr("refbank.server.ingest.ledger._HOLD_WAIT_SECONDS", wait_seconds)
+    await nodes[0].coordinator.transact(puts={keys.HOLDS + "p": value})
+    await RecordSet(nodes[1].archive).add_records([create_entry()])
+    assert len(await list_records(nodes[0])) == 1
+
+
 async def test_a_record_without_a_majority_is_not_confirmed(nodes, create_rows):
     nodes[1].is_up = False
     assert isinstance(await store_part(nodes[0], create_rows(5, 1)), UnavailableError)

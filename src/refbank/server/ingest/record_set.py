@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
 import math
@@ -16,7 +17,7 @@ from blake3 import blake3
 from refbank.banks.contributions import encode_contribution
 from refbank.banks.disk_space import measure_spare_bytes
 from refbank.concurrency import gather_or_cancel
-from refbank.errors import ConflictError, RefbankError, UnavailableError
+from refbank.errors import ConflictError, OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.id_ranges import IdRanges
 from refbank.protocol.records import (
     KeptCopies,
@@ -258,22 +259,31 @@ class RecordSet(Ledger):
 
     async def _add_batch(self, records: Sequence[LedgerRecord]) -> None:
         archive, name, channel_key = self._archive, self._name, keys.CHANNELS + self._name
+        has_waited = False
         while True:
-            snapshot, version = await self._read_snapshot(channel_key), archive.version
+            snapshot = await self._read_snapshot(channel_key, self._lock_key)
+            version = archive.version
             unlisted = [
                 r for r in records if not self._history.records.is_listed(r.record_id, version)
             ]
             stored = {record.record_id: record for record in snapshot.tail.records}
             if not (missing := [r for r in unlisted if r.record_id not in stored]):
                 break
+            # A restore adds the records before the head. A merger's lock can outlast a disaster,
+            # after which no merge starts without these records, so the wait for it is bounded.
+            lock = snapshot.records.get(self._lock_key)
+            if lock and lock.value != keys.RESTORE_HOLD and not has_waited:
+                has_waited = True
+                with contextlib.suppress(OverloadedError):
+                    await self._wait_until_unlocked(snapshot)
+                continue
             digests = [record.blob for record in missing if record.blob]
             absent = await archive.fetch_record_blobs(digests)
             reset_keys = await self._replicate_blobs(snapshot, list(set(digests) - set(absent)))
             puts = encode_record_puts(name, *missing)
             if self._needs_version(snapshot):
                 puts[keys.PENDING + name] = b"1"
-            # It ignores the tail's lock, since a restore adds the records before the head.
-            conditions = snapshot.get_revisions([self._head_key, *reset_keys])
+            conditions = snapshot.get_revisions([self._head_key, self._lock_key, *reset_keys])
             if any(is_gate_key(record.key) for record in missing):
                 is_protected = self._has_defects(snapshot, missing)
                 puts |= encode_gate_revision(name, snapshot.records, has_defects=is_protected)

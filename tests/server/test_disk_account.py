@@ -62,7 +62,7 @@ def create_tail(row_count, blob="b"):
 
 @pytest.mark.parametrize(
     ("pending_row_count", "capacity", "is_admitted"),
-    [(30_000, 10**6, True), (40_000, 10**6, False), (40_000, 20_000, True)],
+    [(45_000, 10**6, True), (48_000, 10**6, False), (48_000, 20_000, True)],
 )
 def test_uploads_leave_the_space_for_all_merges(
     account, catalog, pending_row_count, capacity, is_admitted
@@ -73,6 +73,36 @@ def test_uploads_leave_the_space_for_all_merges(
         contextlib.nullcontext() if is_admitted else pytest.raises(OverloadedError, match="100 MB")
     ):
         account.check_space(catalog.part_types["door"], MB, 1000)
+
+
+def test_four_imports_fit_a_disk_that_holds_them_and_one_spare_draft(account, catalog, usage):
+    """A bank of 2M rows has 2.07 GB of uploads, and its first version writes 2.62 GB."""
+    door, row_count = catalog.part_types["door"], 2_000_000
+    catalog.part_types = {
+        name: SimpleNamespace(**vars(door) | {"name": name, "capacity": row_count})
+        for name in "abcd"
+    }
+    usage.total, usage.free = 25_000 * MB, 25_000 * MB - 4 * 2070 * MB
+    tails = {name: create_tail(row_count) for name in "abc"}
+    account.list_tails = lambda: tails | {"d": create_tail(row_count - 16_000)}
+    for name in "abc":  # Their drafts are stored, and not committed yet.
+        account.check_space(catalog.part_types["d"], 16 * MB, 16_000)
+        usage.free -= 2620 * MB
+        account.record_draft(name, 0, 2430 * MB)
+    account.check_space(catalog.part_types["d"], 16 * MB, 16_000)
+    usage.free -= 1000 * MB
+    with pytest.raises(OverloadedError):
+        account.check_space(catalog.part_types["d"], 16 * MB, 16_000)
+
+
+def test_a_stored_draft_counts_only_until_the_next_version(account, catalog):
+    account.list_tails = lambda: {"door": create_tail(10_000)}
+    merge_bytes = account.count_pending_bytes(0)
+    account.record_draft("door", 0, 10 * MB)
+    account.record_draft("door", 0, 9 * MB)  # another merger's
+    assert account.count_pending_bytes(0) == merge_bytes - 10 * MB
+    catalog.heads["door"] = SimpleNamespace(version=1)
+    assert account.count_pending_bytes(0) == merge_bytes
 
 
 def test_an_upload_counts_once_from_its_write_until_its_version(account, catalog):

@@ -15,7 +15,6 @@ _MAX_DELTA_RESERVE_BYTES = 2 * 2**30  # on a scoring-only node
 # Of each new row: the tasks' scores and summaries, its assignment, its slot and its row change.
 _MERGED_ROW_BYTES = 200
 _ASSIGNMENT_BYTES, _SLOT_BYTES = 25, 64  # A checkpoint can rewrite all of them.
-_DRAFT_COUNT = 2  # A second merger, or a cancelled round, leaves its draft until the next version.
 
 
 class InsufficientSpaceError(OSError):
@@ -28,9 +27,9 @@ def estimate_base_bytes(row_count: int, dimension: int) -> int:
 
 
 def estimate_merge_disk_bytes(part_type: PartType, row_count: int) -> int:
-    """Return what a merge of `row_count` new rows writes, apart from optional rewrites."""
+    """Return what one draft with `row_count` new rows writes, apart from optional rewrites."""
     shard_bytes = estimate_base_bytes(min(row_count, part_type.capacity), part_type.dimension)
-    return _DRAFT_COUNT * (shard_bytes + _MERGED_ROW_BYTES * row_count)
+    return shard_bytes + _MERGED_ROW_BYTES * row_count
 
 
 def estimate_removal_disk_bytes(dimension: int, row_count: int, vector_count: int) -> int:

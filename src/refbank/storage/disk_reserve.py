@@ -33,7 +33,7 @@ def _describe_shortage(directory: Path, byte_count: int, reserve: tuple[float, i
 
 
 def compute_upload_reserve(disk_bytes: int, removal_bytes: int) -> int:
-    """Return the bytes that uploads leave free, if a removal's version takes `removal_bytes`."""
+    """Return the bytes that uploads leave free, if further versions take `removal_bytes`."""
     upload_bytes, blob_bytes = (
         int(min(share * disk_bytes, size)) for share, size in (_UPLOAD_RESERVE, _BLOB_RESERVE)
     )

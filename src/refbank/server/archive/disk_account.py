@@ -2,6 +2,8 @@
 
 A majority stores each new blob of a client, and each of those nodes decides here. So a majority
 has room for every acknowledged upload's version, and for one further version that applies removals.
+A second merger or a cancelled round leaves its draft until the next version, so it also has room
+for one *spare draft*. Each commit frees such a draft, so the part types can share that room.
 See journal/disk-account.md.
 """
 
@@ -54,6 +56,11 @@ class _StoredUpload(NamedTuple):
     expires_at: float
 
 
+class _StoredDraft(NamedTuple):
+    head_version: int
+    byte_count: int  # of its new segments
+
+
 class _Commitments(NamedTuple):
     """Those that no merge ends. The disk's probe replaces them, in its own thread."""
 
@@ -69,7 +76,9 @@ class DiskAccount:
         self._commitments = _Commitments()
         self._uploads: dict[str, dict[str, _StoredUpload]] = {}  # by part type and blob
         self._row_counts: dict[str, int] = {}  # of the tails and `_uploads` together
-        self._merge_bytes, self._refreshed_at = 0, -math.inf
+        self._drafts: dict[str, _StoredDraft] = {}  # by part type
+        self._merge_bytes = self._largest_draft_bytes = 0
+        self._refreshed_at = -math.inf
         self._writing_bytes = 0
         self._reservations: dict[tuple[str, Writer], tuple[int, float]] = {}  # bytes, expiry time
         self._refusal = 0, -math.inf  # the bytes and the time of the last lasting one
@@ -141,22 +150,42 @@ class DiskAccount:
             if not uploads:
                 del self._uploads[name]
         self._row_counts, self._refreshed_at = row_counts, now
-        self._merge_bytes = sum(
-            estimate_merge_disk_bytes(part_type, row_count)
+        self._drafts = {
+            name: draft
+            for name, draft in self._drafts.items()
+            if name in row_counts
+            and draft.head_version == (head.version if (head := catalog.heads.get(name)) else 0)
+        }
+        sizes = {
+            name: estimate_merge_disk_bytes(part_type, row_count)
             for name, row_count in row_counts.items()
             if (part_type := catalog.part_types.get(name))
-        )
+        }
+        written_bytes = sum(min(d.byte_count, sizes.get(n, 0)) for n, d in self._drafts.items())
+        self._merge_bytes = sum(sizes.values()) - written_bytes
+        self._largest_draft_bytes = max(sizes.values(), default=0)
+
+    def _count_spare_draft_bytes(self, draft_bytes: int) -> int:
+        """Return what a spare draft needs beyond the reserve that uploads leave."""
+        disk_bytes = shutil.disk_usage(self._directory).total if draft_bytes else 0
+        removal_bytes = self._commitments.removal_bytes
+        reserve_bytes = compute_upload_reserve(disk_bytes, removal_bytes + draft_bytes)
+        return reserve_bytes - compute_upload_reserve(disk_bytes, removal_bytes)
 
     def _estimate_added_bytes(self, part_type: PartType, row_count: int) -> int:
         earlier_count = self._row_counts.get(part_type.name, 0)
         total_bytes = estimate_merge_disk_bytes(part_type, earlier_count + row_count)
         return total_bytes - estimate_merge_disk_bytes(part_type, earlier_count)
 
-    def count_pending_bytes(self, now: float) -> int:
-        """Return what the running writes, the merges and the reserved bases are about to take."""
+    def count_pending_bytes(self, now: float, draft_bytes: int = 0) -> int:
+        """Return what the running writes, the merges and the reserved bases are about to take.
+
+        The spare draft has at least `draft_bytes`.
+        """
         self._refresh_merges()
         reserved_bytes = sum(size for size, end in self._reservations.values() if now < end)
-        return self._writing_bytes + self._merge_bytes + reserved_bytes
+        spare_bytes = self._count_spare_draft_bytes(max(self._largest_draft_bytes, draft_bytes))
+        return self._writing_bytes + self._merge_bytes + spare_bytes + reserved_bytes
 
     def check_space(self, part_type: PartType, byte_count: int, row_count: int = 0) -> None:
         """Raise unless `byte_count` bytes fit, and the version that merges `row_count` new rows.
@@ -165,7 +194,8 @@ class DiskAccount:
         UnavailableError. It is no OSError, since a node whose write has failed starts no merge.
         """
         free_bytes, now = self.measure_free_bytes(), time.monotonic()
-        own_bytes = byte_count + estimate_merge_disk_bytes(part_type, row_count)
+        draft_bytes = estimate_merge_disk_bytes(part_type, row_count)
+        own_bytes = byte_count + draft_bytes + self._count_spare_draft_bytes(draft_bytes)
         if own_bytes >= free_bytes:
             self._refusal = own_bytes + 1, now
             raise UnavailableError(
@@ -173,7 +203,10 @@ class DiskAccount:
                 f" MB, and its disk has {free_bytes / 1e6:,.1f} MB beyond what it keeps for "
                 "removals, moves and metadata"
             )
-        required_bytes = self.count_pending_bytes(now) + byte_count
+        self._refresh_merges()
+        total_count = self._row_counts.get(part_type.name, 0) + row_count
+        draft_bytes = estimate_merge_disk_bytes(part_type, total_count)
+        required_bytes = self.count_pending_bytes(now, draft_bytes) + byte_count
         required_bytes += self._estimate_added_bytes(part_type, row_count)
         if required_bytes > free_bytes:
             raise OverloadedError(
@@ -207,6 +240,13 @@ class DiskAccount:
             self._row_counts[name] = self._row_counts.get(name, 0) + row_count
         upload = _StoredUpload(row_count, head_version, expires_at)
         self._uploads.setdefault(name, {})[blob] = upload
+        draft_bytes = estimate_merge_disk_bytes(part_type, self._row_counts.get(name, 0))
+        self._largest_draft_bytes = max(self._largest_draft_bytes, draft_bytes)
+
+    def record_draft(self, name: str, head_version: int, byte_count: int) -> None:
+        """Do not count the stored segments of a draft again. Its successor is a spare draft."""
+        draft = _StoredDraft(head_version, byte_count)
+        self._drafts[name] = max(draft, self._drafts.get(name, draft))
 
     # Optional writes
 

@@ -146,3 +146,12 @@ def test_new_banks_avoid_saturated_nodes():
         load_plan(hosts, idle_plan), [create_demand("hot", 8.0), *create_fleet("p", count=20)]
     )
     assert {name for name, m in list_replicas(plan) if m in idle_plan["hot"]} == {"hot"}
+
+
+def test_small_banks_move_only_if_their_memory_matters():
+    small = [replace(create_demand(f"s{index}"), row_count=1000) for index in range(100)]
+    for large, is_moved in ([], True), (create_fleet("p", count=6), False):
+        hosts = create_hosts(5)
+        plan, _ = converge_plan(hosts[1:], large + small, {})
+        _, loads = converge_plan(hosts, large + small, plan)
+        assert loads and any(name.startswith("s") for name, _ in loads) == is_moved

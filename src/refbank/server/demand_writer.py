@@ -8,6 +8,7 @@ is not written again, so the later ones write only if the earlier ones are stall
 from __future__ import annotations
 
 import asyncio
+import logging
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
@@ -38,6 +39,8 @@ _MIN_DEMAND_CHANGE_CORES = 0.2
 _MIN_RATE_CHANGE = 5.0  # parts per second
 _MAX_REPORTS_PER_SECOND = 50.0  # bounds the gathering node's traffic in a large cluster
 _BATCH_SIZE = 100  # records in one transaction
+
+logger = logging.getLogger(__name__)
 
 
 def _encode_changes(
@@ -125,6 +128,8 @@ class DemandWriter:
         items = list(puts.items())
         for start in range(0, len(items), _BATCH_SIZE):
             await self._coordinator.write_catalog({}, dict(items[start : start + _BATCH_SIZE]))
+        for (name, _), core_count in cores.items():
+            logger.info("recorded the demand of part_type=%r: core_count=%s", name, core_count)
 
     async def publish_surges(self) -> None:
         """Raise the demands of the surging part types. Call it every SURGE_INTERVAL_SECONDS."""

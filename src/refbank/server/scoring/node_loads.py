@@ -55,7 +55,8 @@ class NodeLoads:
             max(d.core_count / core_count, d.parts_per_second * GIL_SECONDS_PER_PART / len(hosts))
             for d in busy_demands
         )
-        if not all(host.is_upgraded for host in hosts.values()):
+        self.is_upgraded = all(host.is_upgraded for host in hosts.values())
+        if not self.is_upgraded:
             mean = math.inf
         self.balanced_utilization = max(MAX_UTILIZATION, _UNBALANCED_RATIO * mean)  # at most
         limit = max(SATURATED_UTILIZATION, _SATURATED_RATIO * mean)

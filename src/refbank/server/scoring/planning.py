@@ -39,6 +39,7 @@ MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
 _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
 # Of a moved bank's destination, after the move, to its source before it: in memory, or in load.
 _MAX_MOVE_RATIO = 0.9
+_SMALL_BANK_SHARE = 0.01  # of the bytes on its node
 # Unfinished loads, beyond which no replica is moved. Replicas pass a bank on to each other, so for
 # those that are added for load, it is the number of banks.
 _MAX_PENDING_COUNT = 4
@@ -544,10 +545,18 @@ class _Planner:
                 return member
         return None
 
+    def _omit_small_banks(self, demands: list[Demand], source: Member) -> list[Demand]:
+        """Each move makes every node plan again, so it must matter to the memory of `source`."""
+        used_bytes = self._used_bytes[source]
+        large = [d for d in demands if d.bank_bytes > _SMALL_BANK_SHARE * used_bytes]
+        small_bytes = sum(d.bank_bytes for d in demands) - sum(d.bank_bytes for d in large)
+        is_negligible = small_bytes < (1 - _MAX_MOVE_RATIO) * used_bytes
+        return large if is_negligible and self._loads.is_upgraded else demands
+
     def _move_for_memory(self) -> bool:
         banks, utilizations = self._list_movable_banks(), self._compute_utilizations()
         for source in sorted(self._hosts, key=lambda m: (-self._compute_fill(m), m.node_id)):
-            for demand in _iterate_with_pauses(banks[source]):
+            for demand in _iterate_with_pauses(self._omit_small_banks(banks[source], source)):
                 if destination := self._find_destination(demand, source, utilizations):
                     self._move_replica(demand, source, destination)
                     return True

@@ -22,6 +22,7 @@ Priority = Literal["live", "background"]
 PRIORITY_HEADER = "Refbank-Priority"
 TIMEOUT_HEADER = "Refbank-Timeout-Seconds"
 MAX_LIVE_PATCH_COUNT = 4096  # a 64 x 64 grid; a larger call without a priority is a bulk call
+MAX_OFFERED_COUNT = 100
 
 
 def select_priority(priority: Priority | None, patch_count: int) -> Priority:
@@ -39,6 +40,10 @@ class Extension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     other_backlog_seconds: float | None = None
     priority: Priority | None = None
     timeout_seconds: Annotated[float, Meta(ge=0)] | None = None
+    # The parts that this request adds to the demand: 0 for a further attempt at one part, and more
+    # if the client has dropped parts without sending them.
+    offered_count: Annotated[int, Meta(ge=0, le=MAX_OFFERED_COUNT)] = 1
+    is_hedge: bool = False  # Another node has the request, so it waits for no grant.
     caller: Credential | None = None  # on whose behalf a gateway asks; only a node may set it
 
     @classmethod
@@ -58,6 +63,8 @@ class CallOptions:
     priority: Priority = "live"
     deadline: float | None = None  # by `time.monotonic`
     caller: Credential | None = None  # None: the credential of the connection
+    offered_count: int = 1  # as in Extension, like the next
+    is_hedge: bool = False
 
     @property
     def timeout_seconds(self) -> float | None:
@@ -77,6 +84,8 @@ class CallOptions:
             other_backlog_seconds=other_backlog_seconds,
             priority=self.priority,
             timeout_seconds=self.timeout_seconds,
+            offered_count=self.offered_count,
+            is_hedge=self.is_hedge,
             caller=self.caller,
         )
         return EXTENSION_SEPARATOR + msgspec.json.encode(extension)

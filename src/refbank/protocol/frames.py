@@ -4,22 +4,29 @@ A frame is the sizes of its header and body as two little-endian uint32, the bod
 The two sides alternate: a request, then its reply. Closing the connection cancels a request.
 
 A request's header may end with `EXTENSION_SEPARATOR` and an extension. The caller may cancel a
-request with a bare prefix; the request then still gets its one reply. The upgrade's response names
-the node's version of this protocol in `FRAME_VERSION_HEADER`.
+request with a bare prefix; the request then still gets its one reply. The upgrade and its response
+name each side's version of this protocol in `FRAME_VERSION_HEADER`.
+
+From `GRANT_FRAME_VERSION`, a large body needs a `Credit` or a grant. A caller without a credit
+*announces* the request by sending its header alone, and the reply grants or refuses the body.
 """
 
 from __future__ import annotations
 
 import asyncio
 import struct
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 
 UPGRADE_PROTOCOL = "tcp"  # the token for a raw byte stream, which aiohttp recognizes
 FRAME_VERSION_HEADER = "Refbank-Frame-Version"
-FRAME_VERSION = 2
+FRAME_VERSION = GRANT_FRAME_VERSION = 3
+SENDER_HEADER = "Refbank-Sender"  # of an upgrade: the same text for all connections of one client
+CREDIT_HEADER = "Refbank-Credit"  # of its response: the first Credit, as JSON
+MAX_UNANNOUNCED_BYTES = 2**14  # of a body; it fits in the initial window of TCP
 EXTENSION_SEPARATOR = b"\0"  # JSON cannot contain it
 MAX_FRAME_HEADER_BYTES = 2**16
 MAX_FRAME_BODY_BYTES = 2**28 + 2**23  # the largest score request as float32, with its bounds
@@ -31,6 +38,25 @@ _DISCARDED = memoryview(bytearray(2**18))
 class Frame(NamedTuple):
     header: memoryview
     body: memoryview
+
+
+class Credit(msgspec.Struct, frozen=True):
+    """Within `seconds`, its connection may send one body of up to `byte_count` unannounced."""
+
+    byte_count: int
+    seconds: float
+
+
+class ReplyPermissions(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """The fields of any reply's header that concern the connection."""
+
+    credit: Credit | None = None
+    is_granted: bool = False  # Send the announced request now, or cancel it.
+
+
+def parse_frame_version(headers: Mapping[str, str]) -> int:
+    text = headers.get(FRAME_VERSION_HEADER, "")
+    return int(text) if text.isdecimal() and len(text) < 10 else 1
 
 
 def estimate_slack_bytes(buffer_bytes: int) -> int:
@@ -55,7 +81,7 @@ class FrameParser:
         self.missing_bytes = 0  # of a frame whose prefix is complete
         self._prefix, self._prefix_bytes = memoryview(bytearray(_PREFIX.size)), 0
         self._payload: memoryview | None = None  # None while a frame is discarded
-        self.body_bytes = 0
+        self.body_bytes = self._frame_bytes = 0
 
     def get_buffer(self) -> memoryview:
         """Return where the next bytes go. It never extends beyond the current frame."""
@@ -78,12 +104,16 @@ class FrameParser:
                 return CANCELLATION
             if header_bytes > MAX_FRAME_HEADER_BYTES or self.body_bytes > MAX_FRAME_BODY_BYTES:
                 raise ConnectionAbortedError(f"a frame's header and body have {sizes} bytes")
-            self.missing_bytes = header_bytes + self.body_bytes
+            self.missing_bytes = self._frame_bytes = header_bytes + self.body_bytes
             self._payload = np.empty(self.missing_bytes, np.uint8).data
         if self.missing_bytes:
             return None
         payload, self._payload = self._payload or memoryview(b""), None
         return Frame(payload[self.body_bytes :], payload[: self.body_bytes])
+
+    def count_received_bytes(self) -> int:
+        """Return those of the incomplete frame, without its prefix."""
+        return self._frame_bytes - self.missing_bytes
 
     def count_new_memory(self, count: int) -> int:
         """Return the memory that the `count` bytes of the last `record_bytes` have taken."""

@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from refbank.errors import InvalidInputError
 from refbank.protocol.channels import ChannelName
+from refbank.protocol.frames import ReplyPermissions
 from refbank.protocol.id_ranges import Mask
 from refbank.protocol.messages import ErrorResponse
 from refbank.protocol.npy import decode_array, encode_array
@@ -91,7 +92,7 @@ class ShardRequest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     has_exclusions: bool = False  # one or two int64 vector IDs a patch: rows that it ignores
 
 
-class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+class ShardReply(ReplyPermissions, frozen=True, kw_only=True, omit_defaults=True):
     """A frame's header. Without `error`, the body is float64 distances, then int64 vector IDs."""
 
     version: int = 0
@@ -99,10 +100,11 @@ class ShardReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     epoch: str | None = None
     removal_revision: int | None = None
     marks: bytes = b""  # see encode_marks
-    utilization: float = 0.0  # recent share of the node's scoring threads in use
+    utilization: float = 0.0  # recent share of the scoring threads in use; 1 while parts wait
     seconds: float = 0.0  # from the end of the request to this reply
     error: ErrorResponse | None = None
     is_shedding: bool = False  # see OverloadedError
+    replica_count: int = 0  # in the node's route, if the part type has recently had refusals
 
 
 def encode_marks(marks: Mask | None) -> bytes:
@@ -116,7 +118,7 @@ def decode_marks(encoded: bytes, patch_count: int) -> Mask | None:
     return ~np.unpackbits(np.frombuffer(encoded, np.uint8), count=patch_count).view(np.bool_)
 
 
-class ProbeReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+class ProbeReply(ReplyPermissions, frozen=True, kw_only=True, omit_defaults=True):
     """The header of the reply to an empty frame."""
 
     backlog_seconds: float  # of running and queued searches, for each scoring thread

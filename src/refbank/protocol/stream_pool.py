@@ -15,16 +15,29 @@ from dataclasses import dataclass
 from typing import Any, cast
 
 import aiohttp
+import msgspec
 
 from refbank.concurrency import cancel_tasks
-from refbank.protocol.frames import Frame, FrameStream, encode_frame
+from refbank.protocol.frames import (
+    CREDIT_HEADER,
+    GRANT_FRAME_VERSION,
+    MAX_UNANNOUNCED_BYTES,
+    Credit,
+    Frame,
+    FrameStream,
+    ReplyPermissions,
+    encode_frame,
+    parse_frame_version,
+)
 from refbank.protocol.handshakes import Handshakes
 from refbank.protocol.upload_pacing import UploadPacer
+from refbank.system.sockets import discard_unsent_bytes
 
 IDLE_SECONDS = 60.0
 _MAX_HANDSHAKE_COUNT = 2  # at a time
 OPEN_TIMEOUT_SECONDS = 15.0  # A node then closes a connection that has not authenticated.
 _ABANDONED_REPLY_SECONDS = 2.0
+_PERMISSIONS_DECODER = msgspec.json.Decoder(ReplyPermissions)
 
 
 @dataclass
@@ -32,8 +45,40 @@ class PooledStream:
     frames: FrameStream
     upgrade: aiohttp.ClientResponse  # owns the connection
     used_at: float = 0.0
+    credit_bytes: int = 0
+    credit_expires_at: float = 0.0
+    is_granted: bool = False  # by the last reply
+
+    def __post_init__(self) -> None:
+        self.uses_grants = parse_frame_version(self.upgrade.headers) >= GRANT_FRAME_VERSION
+        if CREDIT_HEADER in self.upgrade.headers:
+            with contextlib.suppress(msgspec.DecodeError):
+                self._add_credit(
+                    msgspec.json.decode(self.upgrade.headers[CREDIT_HEADER], type=Credit)
+                )
+
+    def _add_credit(self, credit: Credit) -> None:
+        self.credit_bytes = credit.byte_count
+        self.credit_expires_at = time.monotonic() + credit.seconds
+
+    def record_reply(self, reply: Frame) -> None:
+        if self.uses_grants:
+            with contextlib.suppress(msgspec.DecodeError):  # The caller reports it.
+                permissions = _PERMISSIONS_DECODER.decode(reply.header)
+                self.is_granted = permissions.is_granted
+                if permissions.credit is not None:
+                    self._add_credit(permissions.credit)
+
+    def take_permission(self, byte_count: int) -> bool:
+        """Return whether a body may be sent unannounced. Any large one ends the credit."""
+        if byte_count <= MAX_UNANNOUNCED_BYTES or not self.uses_grants:
+            return True
+        credit_bytes, self.credit_bytes = self.credit_bytes, 0
+        return byte_count <= credit_bytes and time.monotonic() < self.credit_expires_at
 
     def close(self) -> None:
+        # The kernel would otherwise keep sending an abandoned body.
+        discard_unsent_bytes(self.frames.transport.get_extra_info("socket"))
         self.frames.transport.abort()
         self.upgrade.close()
 
@@ -51,8 +96,26 @@ class StreamPool:
     async def exchange_frames(
         self, header: bytes, body: Sequence[bytes | memoryview], pacer: UploadPacer | None = None
     ) -> Frame:
+        """Return the reply, which may be the refusal of an announcement."""
         stream = await self._take_stream()
-        frames = stream.frames
+        if not stream.take_permission(sum(map(len, body))):
+            reply = await self._send_request(stream, header, (), None)
+            if not stream.is_granted:
+                self._release_stream(stream)
+                return reply
+        reply = await self._send_request(stream, header, body, pacer)
+        self._release_stream(stream)
+        return reply
+
+    async def _send_request(
+        self,
+        stream: PooledStream,
+        header: bytes,
+        body: Sequence[bytes | memoryview],
+        pacer: UploadPacer | None,
+    ) -> Frame:
+        """If it raises, it closes or releases `stream`, now or later."""
+        frames, stream.is_granted = stream.frames, False
         try:
             if pacer is None:
                 frames.write_frame(header, body)
@@ -64,22 +127,25 @@ class StreamPool:
             raise
         reply = asyncio.ensure_future(frames.read_frame())
         self._exchanges[reply] = stream
-        reply.add_done_callback(self._finish_exchange)
         try:
-            return cast(Frame, await asyncio.shield(reply))
-        except asyncio.CancelledError:
-            if not reply.done():
-                with contextlib.suppress(ConnectionError):
-                    frames.write_cancellation()
-                asyncio.get_running_loop().call_later(_ABANDONED_REPLY_SECONDS, reply.cancel)
+            frame = cast(Frame, await asyncio.shield(reply))
+        except BaseException:
+            with contextlib.suppress(ConnectionError):
+                frames.write_cancellation()  # It also returns a grant.
+            asyncio.get_running_loop().call_later(_ABANDONED_REPLY_SECONDS, reply.cancel)
+            reply.add_done_callback(self._finish_abandoned_exchange)
             raise
+        del self._exchanges[reply]
+        stream.record_reply(frame)
+        return frame
 
-    def _finish_exchange(self, reply: asyncio.Future[Any]) -> None:
+    def _finish_abandoned_exchange(self, reply: asyncio.Future[Any]) -> None:
         stream = self._exchanges.pop(reply)
         if reply.cancelled() or reply.exception() is not None:
             stream.close()
             self._wake_callers()
         else:
+            stream.record_reply(reply.result())
             self._release_stream(stream)
 
     def _wake_callers(self) -> None:
@@ -127,6 +193,9 @@ class StreamPool:
         self._wake_callers()
 
     async def close(self) -> None:
+        streams = list(self._exchanges.values())
         await cancel_tasks([*self._openings, *self._exchanges])
+        for stream in streams:
+            stream.close()
         while self._idle:
             self._idle.pop().close()

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import math
+import secrets
 import socket
 import ssl
 import time
@@ -19,7 +20,14 @@ from aiohttp.abc import AbstractStreamWriter
 from aiohttp.http import StreamWriter
 
 from refbank import errors
-from refbank.protocol.frames import UPGRADE_PROTOCOL, Frame, FrameStream
+from refbank.protocol.frames import (
+    FRAME_VERSION,
+    FRAME_VERSION_HEADER,
+    SENDER_HEADER,
+    UPGRADE_PROTOCOL,
+    Frame,
+    FrameStream,
+)
 from refbank.protocol.handshakes import NODE_PROTOCOL, Handshakes
 from refbank.protocol.identity import (
     CLUSTER_HEADER,
@@ -290,6 +298,7 @@ class Transport:
         self._session: aiohttp.ClientSession | None = None
         self.pacer, self.handshakes = UploadPacer(), Handshakes()
         self.link_pacer = LinkPacer()  # A node also paces its responses with it.
+        self.sender_id = secrets.token_hex(8)
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
 
@@ -438,11 +447,15 @@ class Transport:
         return msgspec.json.decode(body, type=response_type)
 
     async def _open_stream(self, url: str, path: str) -> PooledStream:
+        headers = {
+            "Connection": "Upgrade",
+            "Upgrade": UPGRADE_PROTOCOL,
+            FRAME_VERSION_HEADER: str(FRAME_VERSION),
+            SENDER_HEADER: self.sender_id,
+        }
         response = await self._get_session().get(
             url + path,
-            headers=self.create_headers(
-                url, {"Connection": "Upgrade", "Upgrade": UPGRADE_PROTOCOL}
-            ),
+            headers=self.create_headers(url, headers),
             timeout=aiohttp.ClientTimeout(total=None),  # The pool has one.
             allow_redirects=False,
             trace_request_ctx={"url": url},

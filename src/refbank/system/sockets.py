@@ -34,6 +34,16 @@ def discard_unsent_bytes(connection: Any) -> None:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
 
+def count_unread_bytes(descriptor: int) -> int:
+    """Return the bytes in the kernel's receive buffer, or 0 if `descriptor` is closed."""
+    import fcntl  # Windows, which only stations use, has neither.
+    import termios
+
+    with contextlib.suppress(OSError):
+        return int(struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0])
+    return 0
+
+
 def create_listener(host: str, port: int) -> socket.socket:
     """An empty `host` means all interfaces, with those of IPv6 if the system has it."""
     is_dual_stack = not host and socket.has_dualstack_ipv6()

@@ -3,6 +3,8 @@
 from __future__ import annotations
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable
 
 import msgspec
@@ -28,6 +30,7 @@ from refbank.scoring.remote.rounds import Rounds
 from refbank.vectors import Distances, VectorIds, Vectors
 
 _DEFAULT_OPTIONS = CallOptions()
+_MIN_REFRESH_SECONDS = 1.0  # between two requests for a route that may have more replicas
 
 
 async def request_shard_scores(
@@ -38,14 +41,17 @@ async def request_shard_scores(
     upper_bounds: Distances | None = None,
     excluded_ids: VectorIds | None = None,
     options: CallOptions = _DEFAULT_OPTIONS,
+    record_reply: Callable[[ShardReply], None] | None = None,
 ) -> tuple[ScoreResult, ShardReply]:
-    """Return one node's scores and the header that came with them."""
+    """Return one node's scores and their header. `record_reply` also gets that of a refusal."""
     body: list[bytes | memoryview] = [patches.reshape(-1).view(np.uint8).data]
     body += [array.tobytes() for array in (upper_bounds, excluded_ids) if array is not None]
     header = msgspec.json.encode(request) + options.encode_extension()
     is_paced = options.priority == "background"
     frame = await transport.exchange_frames(url, SHARD_SCORES_PATH, header, body, is_paced)
     reply = msgspec.json.decode(frame.header, type=ShardReply)
+    if record_reply is not None:
+        record_reply(reply)
     if reply.error is not None:
         # Only a gateway names a caller, and it sends its own credential.
         if options.caller is not None and reply.error.code == AuthenticationError.code:
@@ -94,6 +100,7 @@ class FanOut:
     ) -> None:
         self._transport, self._routes = transport, routes
         self.replicas = Replicas(health, routes, site)
+        self._refreshed_at = -math.inf
         self._routings: dict[ChannelName, tuple[Manifest, Router]] = {}
         # Of a lagging replica, beside which the other shards failed.
         self._refused_versions: dict[ChannelName, int] = {"stable": 0, "latest": 0}
@@ -159,10 +166,25 @@ class FanOut:
         return await self.replicas.send_request(
             request,
             options,
-            lambda url: request_shard_scores(
-                self._transport, url, request, patches, upper_bounds, excluded_ids, options
+            lambda url, attempt_options: request_shard_scores(
+                self._transport,
+                url,
+                request,
+                patches,
+                upper_bounds,
+                excluded_ids,
+                attempt_options,
+                self._check_replica_count,
             ),
         )
+
+    def _check_replica_count(self, reply: ShardReply) -> None:
+        is_due = (
+            reply.replica_count and time.monotonic() > self._refreshed_at + _MIN_REFRESH_SECONDS
+        )
+        if is_due and reply.replica_count > len(self._routes.get_route().replicas):
+            self._refreshed_at = time.monotonic()
+            self._routes.request_refresh()
 
     async def _load_routing(self, version: int, channel: ChannelName) -> tuple[Manifest, Router]:
         routing, stable = self._routings.get(channel), self._routes.get_route().stable

@@ -29,6 +29,7 @@ from refbank.protocol.outages import OutageGuard
 from refbank.protocol.scores import PATCHES_PER_PART, WITH_MARKS_HEADER, ScoreQuery, ScoreResult
 from refbank.protocol.transport import NodeUnreachableError
 from refbank.scoring.remote.fan_out import FanOut, score_on_channel
+from refbank.scoring.remote.throttle import Throttle
 from refbank.system.clock import read_uptime_seconds
 from refbank.vectors import VectorIds, Vectors, reshape_to_rows
 
@@ -43,7 +44,7 @@ _MAX_BULK_ATTEMPT_COUNT = 3  # of a call that the floor overtakes; a live part h
 _REQUEST_BYTES = 8 * 2**20
 _REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
-_MAX_SHEDDING_SECONDS = 2.0  # Refusing each part would take a shedding node's remaining time.
+_EXPECTATION_SECONDS = 5.0  # After a gateway's overload, a body waits for "100 Continue".
 _MAX_RETRY_TOKENS = 10.0
 _RETRY_TOKENS_PER_PART = 0.05  # for each answered one; the retry of a part costs 1
 
@@ -53,7 +54,7 @@ class RemoteScorer:
         self._connection, self._part_type = connection, part_type
         self._fan_out = FanOut(connection.transport, connection.health, self, site)
         self._fan_out.replicas.has_gateway = self._has_gateway
-        self._gateway_failed_at = -float("inf")
+        self._gateway_failed_at = self._gateway_overloaded_at = -float("inf")
         self._route: Route | None = None
         self._route_cluster_id: str | None = None
         self._route_url: str | None = None  # asked first; None for a connected endpoint
@@ -64,7 +65,7 @@ class RemoteScorer:
         self._first_route_lock = asyncio.Lock()
         self._route_lifetime_seconds = ROUTE_LIFETIME_SECONDS
         self._has_other_nodes = False
-        self._retry_tokens, self._shed_until = _MAX_RETRY_TOKENS, 0.0
+        self._retry_tokens, self._throttle = _MAX_RETRY_TOKENS, Throttle()
         self.floor: tuple[int, str] | None = None  # of `latest`, so of every version that it knows
         self._stable_floor: tuple[int, str] | None = None
         self._floor_raised_at = -float("inf")  # `read_uptime_seconds`
@@ -288,17 +289,22 @@ class RemoteScorer:
         if excluded_ids is not None:
             parameters["excluded_count"] = excluded_ids.size
             chunks.append(excluded_ids.tobytes())
+        request_headers = options.encode_headers() | {WITH_MARKS_HEADER: "1"}
+        if time.monotonic() < self._gateway_overloaded_at + _EXPECTATION_SECONDS:
+            request_headers["Expect"] = "100-continue"
         try:
             headers, body = await self._connection.request_once(
                 "POST",
                 format_path(self._part_type, "scores"),
                 is_live_part=options.priority == "live",
-                headers=options.encode_headers() | {WITH_MARKS_HEADER: "1"},
+                headers=request_headers,
                 query=parameters,
                 chunks=chunks,
             )
-        except (UnavailableError, asyncio.CancelledError):
+        except (UnavailableError, asyncio.CancelledError) as error:
             self._gateway_failed_at = time.monotonic()
+            if isinstance(error, OverloadedError):
+                self._gateway_overloaded_at = self._gateway_failed_at
             raise
         return ScoreResult.decode(headers, body)
 
@@ -310,12 +316,18 @@ class RemoteScorer:
         excluded_ids: VectorIds | None,
         priority: Priority,
     ) -> ScoreResult:
-        if priority == "live" and time.monotonic() < self._shed_until:
+        offered_count = self._throttle.offer_part(time.monotonic()) if priority == "live" else 1
+        if not offered_count:
             raise OverloadedError(f"the nodes of part_type={self._part_type!r} are shedding load")
-        options = CallOptions(priority, time.monotonic() + timeout_seconds)
+        next_options = CallOptions(
+            priority, time.monotonic() + timeout_seconds, None, offered_count
+        )
         part_count = min(max(1.0, len(patches) / PATCHES_PER_PART), _MAX_RETRY_TOKENS)
 
         async def attempt_scoring() -> ScoreResult:
+            nonlocal next_options
+            options = next_options
+            next_options = CallOptions(priority, options.deadline, None, 0)
             version, digest = self.get_floor(query.channel) or (0, "")
             if version <= (query.min_version or 0) or query.version not in (None, version):
                 return await self._score_once(patches, query, excluded_ids, options)
@@ -328,7 +340,7 @@ class RemoteScorer:
             if priority == "background":
                 return True
             if error.is_shedding:
-                self._shed_until = time.monotonic() + random.uniform(0, _MAX_SHEDDING_SECONDS)
+                self._throttle.record_refusal(time.monotonic())
             is_late = elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count
             if error.is_shedding or is_late or self._retry_tokens < part_count:
                 return False
@@ -338,6 +350,8 @@ class RemoteScorer:
         pacer = self._connection.transport.pacer
         with pacer.enter_live() if priority == "live" else contextlib.nullcontext():
             result = await retry_until_timeout(attempt_scoring, timeout_seconds, may_retry_overload)
+        if priority == "live":
+            self._throttle.record_answer(time.monotonic())
         earned_tokens = _RETRY_TOKENS_PER_PART * part_count
         self._retry_tokens = min(self._retry_tokens + earned_tokens, _MAX_RETRY_TOKENS)
         return result

@@ -10,7 +10,13 @@ import time
 from collections.abc import Callable, Sequence
 
 from refbank.errors import OverloadedError, RefbankError
-from refbank.protocol.frames import CANCELLATION, Frame, FrameParser, encode_frame
+from refbank.protocol.frames import (
+    CANCELLATION,
+    MAX_UNANNOUNCED_BYTES,
+    Frame,
+    FrameParser,
+    encode_frame,
+)
 from refbank.server.api.body_memory import Reservation
 from refbank.server.api.pacing import extend_deadline
 from refbank.server.network.dispatcher import Dispatcher
@@ -18,7 +24,7 @@ from refbank.server.network.streams import Stream
 from refbank.server.scoring.fair_queue import AccountKey
 from refbank.server.scoring.searches import CallAbandonedError
 from refbank.server.scoring.workers import ScoringWorkers
-from refbank.system.sockets import set_optional_option
+from refbank.system.sockets import count_unread_bytes, set_optional_option
 
 _MAX_READ_BYTES = 2**21  # at a time; other connections then have their turn
 _MAX_RECORD_BYTES = 17_000  # TLS may already hold this much of an incomplete frame.
@@ -47,6 +53,7 @@ class FrameConnection:
         self._stream, self._descriptor, self._on_close = stream, stream.socket.fileno(), on_close
         self._parser, self._low_watermark = FrameParser(), 1
         self._refusal: OverloadedError | None = None  # of the frame that is being received
+        self.is_skipping = False  # the rest of a frame that already has its reply
         self._expires_at = math.inf  # unless more bytes move
         self.first_bytes_at = math.inf  # of the frame that is being received or handled
         self._awaits_reply = self._is_closed = False
@@ -56,12 +63,25 @@ class FrameConnection:
         """Cause one call of `send_frame`, now or later, or raise RefbankError."""
         raise NotImplementedError
 
+    def start_body(self, byte_count: int) -> None:
+        """A large body has begun. Raise OverloadedError to refuse its frame before its end."""
+
     def stop_request(self) -> None:
-        """Make sure that the last frame causes no further call of `send_frame`."""
+        """Make sure that the last frame causes no further call of `send_frame`, and no body."""
         raise NotImplementedError
 
     def send_error(self, error: RefbankError) -> None:
         raise NotImplementedError
+
+    def count_received_bytes(self) -> int:
+        """Return those of the frame that is due, also in the kernel. Any thread may call it."""
+        parser = self._parser
+        read_bytes = parser.count_received_bytes() if parser.missing_bytes else 0
+        return read_bytes + count_unread_bytes(self._descriptor)
+
+    def expect_frame(self) -> None:
+        """Apply the minimum rate from now on."""
+        self._record_bytes(0)
 
     def start(self, greeting: bytes) -> None:
         self._stream.add_output(greeting)
@@ -194,12 +214,27 @@ class FrameConnection:
             if self._awaits_reply:  # Otherwise it has crossed the reply.
                 self.stop_request()
                 self.send_error(CallAbandonedError())
+            elif not self._stream.unsent_bytes:
+                self.stop_request()
+                self._expires_at = math.inf
             return
         if frame is None and not parser.missing_bytes:  # The prefix is incomplete.
             return
+        if self.is_skipping:
+            self.is_skipping = frame is None
+            return
         if self._awaits_reply or self._stream.unsent_bytes:
             raise ConnectionAbortedError("the caller sent a request before it read the last reply")
-        self.first_bytes_at = min(self.first_bytes_at, time.monotonic())
+        if self.first_bytes_at == math.inf:
+            self.first_bytes_at = time.monotonic()
+            try:
+                if parser.body_bytes > MAX_UNANNOUNCED_BYTES:
+                    self.start_body(parser.body_bytes)
+            except OverloadedError as error:
+                self.is_skipping = True
+                parser.discard_frame()
+                self.send_error(error)
+                return
         if self._refusal is None:
             try:
                 self.reservation.reserve_bytes_now(parser.count_new_memory(count))

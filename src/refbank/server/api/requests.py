@@ -46,9 +46,12 @@ async def defer_continue(_: web.Request) -> None:
     """`read_body` answers "Expect: 100-continue", once the request has passed its checks."""
 
 
+def expects_continue(request: web.Request) -> bool:
+    return request.headers.get("Expect", "").lower() == "100-continue" and request.version >= (1, 1)
+
+
 def send_continue(request: web.Request) -> None:
-    expects_continue = request.headers.get("Expect", "").lower() == "100-continue"
-    if expects_continue and request.version >= (1, 1) and request.transport:
+    if expects_continue(request) and request.transport:
         request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
 

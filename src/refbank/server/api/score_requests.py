@@ -26,6 +26,8 @@ def create_options(extension: Extension, credential: Credential, patch_count: in
         select_priority(extension.priority, patch_count),
         None if seconds is None else time.monotonic() + seconds,
         extension.caller or credential,
+        extension.offered_count,
+        extension.is_hedge,
     )
 
 

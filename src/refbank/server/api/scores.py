@@ -15,6 +15,7 @@ from refbank.protocol.copy_waits import describe_copy_wait
 from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
 from refbank.protocol.scores import WITH_MARKS_HEADER, ScoreQuery, convert_excluded_ids
+from refbank.server.api.body_admission import read_admitted_body
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.pacing import Deadline
 from refbank.server.api.requests import (
@@ -23,7 +24,6 @@ from refbank.server.api.requests import (
     RESERVATION_KEY,
     create_json_response,
     parse_parameters,
-    read_body,
 )
 from refbank.server.api.routes import EVERYONE, PART_TYPE, Endpoint
 from refbank.server.api.score_requests import convert_patches, create_options
@@ -62,7 +62,7 @@ class ScoreApi:
         if is_verdict and self._node.catalog.awaits_copies(part_type.name):
             raise UnavailableError(describe_copy_wait(part_type.name))
         extension = Extension.decode_headers(request.headers)
-        body = await read_body(request, MAX_SCORE_BYTES)
+        body = await read_admitted_body(self._scoring, request, part_type, extension)
         array_end = max(len(body) - suffix_bytes, 0)
         array = decode_array(body[:array_end])
         patches = await convert_patches(array, part_type.dimension, request[RESERVATION_KEY])

@@ -17,14 +17,11 @@ from typing import Generic, NamedTuple, TypeVar
 
 from refbank.errors import OverloadedError
 from refbank.protocol.call_options import Extension, Priority
-from refbank.protocol.scores import ProbeReply
+from refbank.protocol.scores import PATCHES_PER_PART, ProbeReply
 
 MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
-# A node that refuses this share of the ordinary jobs is *shedding*. No queue can absorb its excess,
-# so its probes invite only enough jobs to keep it busy, and none is received in vain.
-_SHEDDING_SHARE, _SHEDDING_BACKLOG_SECONDS = 0.2, 0.09
+_GRANT_BACKLOG_SECONDS = 0.08  # Beyond it, parts wait at their senders. It keeps all workers busy.
 _ANNOUNCEMENT_SECONDS = 0.015  # from a probe until its part has arrived, or went elsewhere
-_DECISIONS_PER_WORKER = 100  # over which that share is averaged
 
 # A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.
 _DECAY_SECONDS = 2.0
@@ -58,6 +55,7 @@ _SECONDS_PER_WORKER, _SECONDS_PER_IDLE_WORKER, _LONG_JOB_SECONDS = 0.025, 0.015,
 _MAX_OTHER_BATCH_COUNT = 2  # whose tasks fill the waits of a worker
 _ORDINARY_TRAFFIC_SECONDS = 10.0  # after an ordinary job, the next one is expected for this long
 
+_Backlog = tuple[int, float]  # the jobs that precede another one, and its expected wait
 AccountKey = tuple[str, Priority]  # a credential's ID first
 
 
@@ -168,7 +166,7 @@ class FairQueue(Generic[J]):
         self.running: list[Batch[J]] = []  # in order of their start
         self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
         self.inflow = 0, 0.0  # the requests that are being decrypted, and their longest wait
-        self._refused_share = 0.0
+        self._ordinary_job_seconds = PATCHES_PER_PART * _INITIAL_SECONDS_PER_PATCH  # estimated
         self._announcements: dict[Account, _Announcement] = {}
         self._accounts: dict[AccountKey, Account] = {}
         self._active_keys: set[AccountKey] = set()  # those that the allowance takes into account
@@ -228,11 +226,7 @@ class FairQueue(Generic[J]):
 
     # Admission
 
-    def _measure_backlog(
-        self, account: Account, rank: float, max_seconds: float, now: float
-    ) -> tuple[float, bool]:
-        """Return the expected wait of a job of `rank`, and whether that is too long."""
-        is_delayed = rank > now
+    def _measure_backlog(self, account: Account | None, is_delayed: bool, rank: float) -> _Backlog:
         if is_delayed:
             ahead = self.waiting[: bisect.bisect_right(self.waiting, rank, key=_get_rank)]
             count, seconds = len(ahead), sum(job.estimated_seconds for job in ahead)
@@ -244,17 +238,29 @@ class FairQueue(Generic[J]):
                 seconds += max(batch.estimated_seconds - batch.used_seconds, 0.0)
         usage = self._usage.value + _OVERRUN_SECONDS  # Both sums decay and are updated together.
         seconds *= (self._busy_seconds.value + _OVERRUN_SECONDS) / usage / self._worker_count
-        count, seconds = count + self.inflow[0], seconds + self.inflow[1]
+        return count, seconds + self.inflow[1]
+
+    def _check_backlog(self, account: Account, rank: float, now: float) -> tuple[float, bool]:
+        """Return the expected wait of a job of `rank`, and whether that is too long."""
+        count, seconds = self._measure_backlog(account, rank > now, rank)
         # Searches of any length may wait until each worker has a next one.
-        return seconds, seconds > max_seconds and count >= self._worker_count
+        has_next_jobs = count + self.inflow[0] >= self._worker_count
+        return seconds, seconds > MAX_BACKLOG_SECONDS and has_next_jobs
 
-    @property
-    def _is_shedding(self) -> bool:
-        return self._refused_share > _SHEDDING_SHARE
+    def has_room(self, new_count: int, transit_count: int) -> bool:
+        """Return whether one more ordinary part may be sent. See `GrantQueue` for the arguments."""
+        count, seconds = self._measure_backlog(None, False, 0.0)
+        seconds += new_count * self._ordinary_job_seconds / self._worker_count
+        # Announcements that wait in their sockets must not leave the workers idle.
+        count += max(new_count, min(self.inflow[0], transit_count)) // 2
+        return seconds <= _GRANT_BACKLOG_SECONDS or count < self._worker_count
 
-    def _record_decision(self, *, is_refused: bool) -> None:
-        count = _DECISIONS_PER_WORKER * self._worker_count
-        self._refused_share += (is_refused - self._refused_share) / count
+    def check_account(self, key: AccountKey, now: float) -> None:
+        """Raise OverloadedError if the account is delayed, and its next job would be refused."""
+        account = self._open_account(key, now)
+        delay_seconds = self._compute_account_delay(account, now)
+        if delay_seconds and self._check_backlog(account, now + delay_seconds, now)[1]:
+            raise _create_refusal(key, is_delayed=True)
 
     def _sum_announcements(self, now: float) -> float:
         self._announcements = {k: v for k, v in self._announcements.items() if v.expires_at > now}
@@ -266,10 +272,7 @@ class FairQueue(Generic[J]):
         """Return the backlog that the account's next job would meet."""
         account = self._open_account(key, now)
         delay_seconds = self._compute_account_delay(account, now)
-        max_seconds = _SHEDDING_BACKLOG_SECONDS if self._is_shedding else MAX_BACKLOG_SECONDS
-        seconds, is_full = self._measure_backlog(account, now + delay_seconds, max_seconds, now)
-        if is_full and not delay_seconds:
-            self._record_decision(is_refused=True)
+        seconds, is_full = self._check_backlog(account, now + delay_seconds, now)
         self._announcements.pop(account, None)
         seconds += self._sum_announcements(now)
         if extension and extension.announces_part and not (is_full or delay_seconds):
@@ -280,7 +283,7 @@ class FairQueue(Generic[J]):
                 self._announcements[account] = _Announcement(
                     added_seconds, now + _ANNOUNCEMENT_SECONDS
                 )
-        return ProbeReply(backlog_seconds=seconds, is_full=is_full, is_shedding=self._is_shedding)
+        return ProbeReply(backlog_seconds=seconds, is_full=is_full)
 
     def add_job(self, job: J, now: float) -> None:
         """Raise OverloadedError if the backlog is full. A job without patches always fits."""
@@ -300,22 +303,15 @@ class FairQueue(Generic[J]):
             min_seconds = self._min_allowed_seconds / _ALLOWED_JOB_COUNT
             _set_open_seconds(job, max(job.estimated_seconds, min_seconds))
         self._rank_job(job, now)
-        is_full = (
-            job.patch_count > 0
-            and self._measure_backlog(account, job.rank, MAX_BACKLOG_SECONDS, now)[1]
-        )
+        is_full = job.patch_count > 0 and self._check_backlog(account, job.rank, now)[1]
         if not job.is_delayed:
             self._ordinary_job_at = now
-            self._record_decision(is_refused=is_full)
+            if job.patch_count:
+                difference = job.estimated_seconds - self._ordinary_job_seconds
+                self._ordinary_job_seconds += _SAMPLE_WEIGHT * difference
         if is_full:
             _set_open_seconds(job, 0.0)
-            credential_id, priority = job.account_key
-            raise OverloadedError(
-                f"this node's scoring queue is full for credential_id={credential_id!r} at "
-                f"priority={priority!r}"
-                + ("; send fewer requests at a time" if job.is_delayed else ""),
-                is_shedding=self._is_shedding,
-            )
+            raise _create_refusal(job.account_key, job.is_delayed)
         self._insert_job(job)
 
     def _insert_job(self, job: J) -> None:
@@ -488,6 +484,13 @@ class FairQueue(Generic[J]):
                     limit = 2 * self._seconds_per_patch.get(job.workload, sample)
                     usual_sample = min(sample, limit) if job.is_delayed else sample
                     _update_cost(self._seconds_per_patch, job.workload, usual_sample)
+
+
+def _create_refusal(key: AccountKey, is_delayed: bool) -> OverloadedError:
+    return OverloadedError(
+        f"this node's scoring queue is full for credential_id={key[0]!r} at priority={key[1]!r}"
+        + ("; send fewer requests at a time" if is_delayed else "")
+    )
 
 
 def _set_open_seconds(job: Job, seconds: float) -> None:

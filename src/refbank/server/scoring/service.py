@@ -14,10 +14,10 @@ from concurrent.futures import Future, InvalidStateError
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import NotFoundError, RefbankError, UnavailableError
+from refbank.errors import NotFoundError, OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.limits import validate_digest
-from refbank.protocol.manifests import encode_manifest
+from refbank.protocol.manifests import Manifest, encode_manifest
 from refbank.protocol.messages import PartType, Route
 from refbank.protocol.node_health import NodeHealth
 from refbank.protocol.part_type_ids import check_not_retired, check_part_type_id
@@ -25,10 +25,12 @@ from refbank.protocol.scores import ScoreQuery, ScoreResult
 from refbank.protocol.transport import Transport
 from refbank.scoring.remote.fan_out import FanOut
 from refbank.scoring.scorer import BankScorer, check_extractor
+from refbank.search import ExactIndex
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.distribution.removal_marks import GuardState
 from refbank.server.network.dispatcher import Dispatcher
 from refbank.server.network.dispatchers import Dispatchers
+from refbank.server.scoring.grants import Grants
 from refbank.server.scoring.host import ShardHost
 from refbank.server.scoring.offered_load import OfferedLoads
 from refbank.server.scoring.phases import record_phases
@@ -41,6 +43,7 @@ from refbank.vectors import Distances, VectorIds, Vectors
 
 _GATEWAY_TIMEOUT_SECONDS = 120.0
 _OLD_VERSION_WAIT_SECONDS = 10.0
+_REPLICA_COUNT_SECONDS = 60.0  # after a refusal
 
 
 class NotLoadedError(UnavailableError):
@@ -106,6 +109,10 @@ class ScoringService:
         self.dispatchers = Dispatchers(workers.thread_count, workers.record_inflow)
         self.statistics = ScoringStatistics()
         self.offered_loads = OfferedLoads()
+        self.grants = Grants(workers.has_room)
+        # Of the part types with recent refusals. Replies carry them, so clients find new replicas.
+        self.replica_counts: dict[str, int] = {}
+        self._refusal_times: dict[str, float] = {}
         self._health = NodeHealth(transport)
         self._fan_outs: dict[tuple[str, bool], FanOut] = {}  # by part type and `is_storage_only`
 
@@ -113,40 +120,68 @@ class ScoringService:
         self._loop = asyncio.get_running_loop()
         self.dispatchers.start()
         self.workers.start()
+        self.grants.start()
 
     def stop(self) -> None:
+        self.grants.stop()
         self.workers.stop()
         self.dispatchers.stop()
 
     def get_link_bytes_per_second(self) -> float | None:
         """Return the rate of parts when they last saturated the link, or None if it is unknown."""
-        return None
+        with self.grants as queue:
+            return queue.get_link_rate()
+
+    def record_attempt(
+        self, name: str, part_count: float, byte_count: int, options: CallOptions, is_admitted: bool
+    ) -> None:
+        if options.priority == "live" and options.caller and (is_admitted or not options.is_hedge):
+            now = time.monotonic()
+            self.offered_loads.record_attempt(
+                name,
+                options.caller,
+                part_count,
+                byte_count,
+                now,
+                offered_count=options.offered_count,
+                is_admitted=is_admitted,
+            )
+            if not is_admitted:
+                self._refusal_times[name] = now
 
     def submit_job(
-        self, job: SearchJob, part_type: PartType, shard_count: int, options: CallOptions
+        self, job: SearchJob, name: str, part_count: float, options: CallOptions
     ) -> None:
         """Raise OverloadedError if the queue is full."""
-        is_admitted = False
+        refusal = None
         try:
             self.workers.submit_job(job)
-            is_admitted = True
-        finally:
-            if options.priority == "live" and options.caller is not None:
-                self.offered_loads.record_attempt(
-                    part_type.name,
-                    options.caller,
-                    shard_count / part_type.shard_count if job.upper_bounds is None else 0.0,
-                    job.patches.nbytes,
-                    job.created_at,
-                    offered_count=1,
-                    is_admitted=is_admitted,
-                )
+        except OverloadedError as error:
+            refusal = str(error)
+        self.record_attempt(name, part_count, job.patches.nbytes, options, refusal is None)
+        is_shedding = False
+        if not job.is_delayed:
+            with self.grants as queue:
+                is_shedding = queue.record_search(refusal is not None, time.monotonic())
+        if refusal is not None:
+            raise OverloadedError(refusal, is_shedding=is_shedding)
+
+    def _count_replicas(self) -> None:
+        counts, now = {}, time.monotonic()
+        for name, refused_at in self._refusal_times.copy().items():
+            if now > refused_at + _REPLICA_COUNT_SECONDS:
+                del self._refusal_times[name]
+            else:
+                with contextlib.suppress(NotFoundError):
+                    counts[name] = len(self.placement.create_route(name).replicas)
+        self.replica_counts = counts
 
     async def supervise_threads(self) -> None:
         """Call it periodically."""
         self.workers.cancel_abandoned_searches()  # Workers that wait for a disk notice no deadline.
         self.dispatchers.supervise_channels()
         self.workers.leaves_core_free = self.dispatchers.needs_own_core
+        self._count_replicas()
 
     async def find_route(self, name: str) -> Route:
         catalog = self._coordinator.catalog
@@ -192,6 +227,24 @@ class ScoringService:
                 "score on it, post to `scores` with that version"
             ) from error
 
+    def select_version(
+        self, name: str, shards: Sequence[int], query: ScoreQuery
+    ) -> tuple[Manifest, Sequence[ExactIndex]]:
+        """Raise NotLoadedError if none fits. Any thread may call it."""
+        replica = self._host.replicas.get(name)
+        selected = replica.select_version(query, shards) if replica else None
+        # The name may have been deleted and reused since the request's header was checked.
+        if (current := self._coordinator.catalog.part_types.get(name)) is not None:
+            check_part_type_id(current, query.part_type_id)
+        if selected is None or current is None:
+            if replica is not None:
+                self._loop.call_soon_threadsafe(replica.request_named_version, query, shards)
+            raise NotLoadedError(
+                f"node {self._coordinator.peers.member.node_id} has not loaded shards "
+                f"{list(shards)} of part_type={name!r} for {query}"
+            )
+        return selected
+
     def create_job(
         self,
         part_type: PartType,
@@ -208,19 +261,7 @@ class ScoringService:
         caller = options.caller
         assert caller is not None
         name = part_type.name
-        replica = self._host.replicas.get(name)
-        selected = replica.select_version(query, shards) if replica else None
-        # The name may have been deleted and reused since the request's header was checked.
-        if (current := self._coordinator.catalog.part_types.get(name)) is not None:
-            check_part_type_id(current, query.part_type_id)
-        if selected is None or current is None:
-            if replica is not None:
-                self._loop.call_soon_threadsafe(replica.request_named_version, query, shards)
-            raise NotLoadedError(
-                f"node {self._coordinator.peers.member.node_id} has not loaded shards "
-                f"{list(shards)} of part_type={name!r} for {query}"
-            )
-        manifest, indexes = selected
+        manifest, indexes = self.select_version(name, shards, query)
         if manifest.row_count == 0:
             raise NotFoundError(
                 f"version={manifest.version} of part_type={name!r} is an empty bank"
@@ -286,7 +327,7 @@ class ScoringService:
             dispatcher,
             deliver_result,
         )
-        self.submit_job(job, part_type, len(shards), options)
+        self.submit_job(job, part_type.name, 1.0, options)
         try:
             outcome = await asyncio.wrap_future(future)
         except asyncio.CancelledError:

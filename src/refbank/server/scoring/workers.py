@@ -114,6 +114,14 @@ class ScoringWorkers:
         with self._lock:
             return self._queue.answer_probe(key, time.monotonic(), extension)
 
+    def has_room(self, new_count: int, transit_count: int) -> bool:
+        with self._lock:
+            return self._queue.has_room(new_count, transit_count)
+
+    def check_account(self, key: AccountKey) -> None:
+        with self._lock:
+            self._queue.check_account(key, time.monotonic())
+
     def submit_job(self, job: SearchJob) -> None:
         """Raise OverloadedError if the queue is full."""
         with self._lock:

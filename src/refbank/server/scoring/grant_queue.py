@@ -1,0 +1,355 @@
+"""Decides when the body of a score request may be sent. No I/O; the time is an argument.
+
+A caller without a *credit* announces its body, and waits for a *grant*. It gets one while the bytes
+in transit fit the link's window and the workers have room, and a refusal if that would take too
+long. Replies carry credits while nobody waits. See journal/part-admission.md.
+"""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Callable, Hashable
+from typing import NamedTuple
+
+from refbank.errors import OverloadedError
+from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateMeter
+from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
+
+TICK_SECONDS = 0.02
+_POLL_SECONDS = 0.05  # between two readings of the transfers' progress, while nobody waits
+_STALL_SECONDS, _MIN_PROGRESS_BYTES = 0.25, 2**12
+_SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bottleneck
+_MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
+_ARRIVAL_SECONDS = 0.05  # after its grant, a body counts in the workers' backlog
+
+# A burst may wait. A queue that does not drain absorbs nothing, so it is then kept short.
+_BURST_SECONDS = 4.0
+_MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS, _WAIT_PART_COUNT = 0.15, 0.5, 6
+_SHEDDING_SHARE, _DECISION_COUNT = 0.2, 50  # of refusals, and over how many it is averaged
+# Bodies without a grant are stopped if there are this many, and the link needs this long for them.
+_MAX_UNGRANTED_COUNT, _MAX_UNGRANTED_SECONDS = 4, 0.5
+
+# All credits together are for what arrives in this time, or for this many bodies.
+_CREDIT_BUDGET_SECONDS, _MIN_CREDIT_COUNT = 1.0, 4
+# The second applies once half of that budget is taken, so that idle callers do not keep it all.
+_CREDIT_SECONDS, _SHORT_CREDIT_SECONDS = 60.0, 2.0
+_REFUSAL_SECONDS = 1.0  # without new credits
+# A credit saves a round trip, and a distant sender's rate understates the link's. So its credit
+# counts less, down to a limit.
+_NEAR_SECONDS, _MAX_CREDIT_DISCOUNT = 0.002, 16.0
+
+
+class _Credit(NamedTuple):
+    weighted_bytes: float
+    expires_at: float
+
+
+class _Lane:
+    """Bodies that wait for each other. A slow sender or a background call blocks no other lane."""
+
+    def __init__(self, link_meter: RateMeter) -> None:
+        self.window, self.waiting = LinkWindow(link_meter), TicketQueue()
+        self.transfers: set[Ticket] = set()
+        self.transfer_bytes = 0  # their full sizes
+        self.waiting_since, self.refused_at, self.refused_share = math.inf, -math.inf, 0.0
+        # By whether their sender's rate is known. They have passed the window.
+        self.challengers: dict[bool, Ticket] = {}
+
+    def count_blocking_bytes(self, byte_count: float, now: float) -> float:
+        """Return the bytes that would share the link with a new body, or 0 if it has room."""
+        window_bytes = self.window.get_bytes(now)
+        if self.transfer_bytes < window_bytes:
+            return 0
+        blocking_bytes = sum(
+            min(ticket.byte_count - ticket.received_bytes, byte_count)
+            for ticket in self.transfers
+            if not ticket.is_stalled
+        )
+        return blocking_bytes if blocking_bytes >= window_bytes else 0
+
+    def record_decision(self, is_refused: bool, now: float) -> bool:
+        """Return whether the lane is shedding."""
+        self.refused_share += (is_refused - self.refused_share) / _DECISION_COUNT
+        if is_refused:
+            self.refused_at = now
+        return self.refused_share > _SHEDDING_SHARE
+
+
+class GrantQueue:
+    def __init__(self, has_search_room: Callable[[int, int], bool]) -> None:
+        """`has_search_room` gets the numbers of live parts just begun, and of all in transit."""
+        self._has_search_room, self._meter = has_search_room, RateMeter()
+        self._live, self._slow, self._background = self._all_lanes = [
+            _Lane(self._meter) for _ in range(3)
+        ]
+        self._lanes: dict[Ticket, _Lane] = {}  # of those that wait or are in transit
+        self._polled_at = -math.inf
+        self._credits: dict[Hashable, _Credit] = {}  # by connection
+        self._credit_bytes, self._credits_checked_at = 0.0, -math.inf
+        self.needs_ticks = False
+
+    def get_link_rate(self) -> float | None:
+        return self._live.window.saturated_rate
+
+    def _select_lane(self, sender: Sender, is_background: bool = False) -> _Lane:
+        return self._background if is_background else self._slow if sender.is_slow else self._live
+
+    def is_contended(self, sender: Sender, now: float) -> bool:
+        lane = self._select_lane(sender)
+        return lane.waiting.count > 0 or now < lane.refused_at + _REFUSAL_SECONDS
+
+    def record_search(self, is_refused: bool, now: float) -> bool:
+        """Count the workers' decision on a live part. Return whether the node is shedding."""
+        return self._live.record_decision(is_refused, now)
+
+    # Credits
+
+    def issue_credit(self, holder: Hashable, sender: Sender, byte_count: int, now: float) -> float:
+        """Return for how many seconds `holder` may send one body without a grant, or 0."""
+        self.revoke_credit(holder)
+        if self.is_contended(sender, now):
+            return 0.0
+        if now > self._credits_checked_at + TARGET_SECONDS + 1e-5 * len(self._credits):
+            self._credits = {k: v for k, v in self._credits.items() if v.expires_at > now}
+            self._credit_bytes = sum(credit.weighted_bytes for credit in self._credits.values())
+            self._credits_checked_at = now
+        discount = min(max(sender.round_trip_seconds / _NEAR_SECONDS, 1.0), _MAX_CREDIT_DISCOUNT)
+        used_bytes = self._credit_bytes + (self._live.transfer_bytes + byte_count) / discount
+        budget_bytes = max(
+            self._meter.get_rate() * _CREDIT_BUDGET_SECONDS, _MIN_CREDIT_COUNT * byte_count
+        )
+        if used_bytes > budget_bytes:
+            return 0.0
+        seconds = _CREDIT_SECONDS if 2 * used_bytes <= budget_bytes else _SHORT_CREDIT_SECONDS
+        self._credits[holder] = _Credit(byte_count / discount, now + seconds)
+        self._credit_bytes += byte_count / discount
+        return seconds
+
+    def revoke_credit(self, holder: Hashable) -> None:
+        if (credit := self._credits.pop(holder, None)) is not None:
+            self._credit_bytes -= credit.weighted_bytes
+
+    # Transfers
+
+    def _update_meters(self, lane: _Lane, byte_count: int, now: float) -> None:
+        count = len(lane.transfers)
+        lane.window.meter.update(byte_count, count, count + lane.waiting.count > 0, now)
+        self._meter.update(byte_count, 0, bool(self._lanes), now)
+
+    def _add_transfer(self, ticket: Ticket, lane: _Lane, now: float) -> None:
+        self._lanes[ticket] = lane
+        lane.transfers.add(ticket)
+        lane.transfer_bytes += ticket.byte_count
+        self._update_meters(lane, 0, now)
+
+    def _remove_transfer(self, ticket: Ticket, byte_count: int, now: float) -> _Lane:
+        lane = self._lanes.pop(ticket)
+        lane.transfers.remove(ticket)
+        lane.transfer_bytes -= ticket.byte_count
+        self._update_meters(lane, byte_count, now)
+        return lane
+
+    def _start_transfer(self, ticket: Ticket, lane: _Lane, now: float) -> None:
+        ticket.started_at = ticket.progressed_at = now
+        self._add_transfer(ticket, lane, now)
+
+    def _mark_slow(self, ticket: Ticket, now: float) -> None:
+        ticket.sender.is_slow = True
+        if self._lanes[ticket] is self._live:
+            self._remove_transfer(ticket, 0, now)
+            self._add_transfer(ticket, self._slow, now)
+
+    def _poll_transfers(self, max_age_seconds: float, now: float) -> None:
+        if now < self._polled_at + max_age_seconds:
+            return
+        self._polled_at = now
+        for lane in self._all_lanes:
+            if not lane.transfers:
+                continue
+            new_bytes = 0
+            for ticket in list(lane.transfers):
+                byte_count = min(ticket.count_received_bytes(), ticket.byte_count)
+                new_bytes += max(byte_count - ticket.received_bytes, 0)
+                ticket.received_bytes = max(byte_count, ticket.received_bytes)
+                if ticket.received_bytes >= ticket.progressed_bytes + _MIN_PROGRESS_BYTES:
+                    ticket.progressed_at, ticket.progressed_bytes = now, ticket.received_bytes
+                seconds = _STALL_SECONDS + 2 * ticket.sender.round_trip_seconds
+                ticket.is_stalled = now > ticket.progressed_at + seconds
+                if ticket.is_stalled and ticket.received_bytes < ticket.byte_count:
+                    self._mark_slow(ticket, now)
+            self._update_meters(lane, new_bytes, now)
+
+    def start_ungranted_transfer(self, ticket: Ticket, *, may_refuse: bool, now: float) -> None:
+        """Count a body that has begun. Raise OverloadedError if its sender should be stopped."""
+        lane = self._select_lane(ticket.sender, ticket.is_background)
+        self._poll_transfers(_POLL_SECONDS, now)
+        if blocking_bytes := lane.count_blocking_bytes(ticket.byte_count, now):
+            self.needs_ticks = True
+            max_bytes = max(
+                self._meter.get_rate() * _MAX_UNGRANTED_SECONDS, 2 * lane.window.get_bytes(now)
+            )
+            is_full = blocking_bytes > max_bytes and len(lane.transfers) >= _MAX_UNGRANTED_COUNT
+            if may_refuse and is_full and lane.window.is_saturated(now):
+                raise self._refuse_ticket(ticket, lane, now)
+        self._start_transfer(ticket, lane, now)
+
+    def finish_ticket(self, ticket: Ticket, *, is_complete: bool, now: float) -> None:
+        """End its wait or its transfer, if it has one."""
+        if (lane := self._lanes.get(ticket)) is None:
+            return
+        if ticket not in lane.transfers:
+            self._remove_waiting_ticket(ticket, now)
+            return
+        new_bytes = ticket.byte_count - ticket.received_bytes if is_complete else 0
+        ticket.received_bytes += new_bytes
+        self._remove_transfer(ticket, new_bytes, now)
+        self._poll_transfers(_POLL_SECONDS, now)
+        if ticket.byte_count >= _MIN_RATED_BYTES and (is_complete or ticket.received_bytes):
+            ticket.sender.rate = rate = ticket.estimate_rate(0.0, now + 1e-4)
+            ticket.sender.is_slow = _SLOW_RATIO * rate < ticket.overtaking_rate
+            for other in (*self._live.transfers, *self._slow.transfers):
+                if is_complete and other.started_at <= ticket.started_at:
+                    other.overtaking_rate = max(other.overtaking_rate, rate)
+                    if _SLOW_RATIO * other.estimate_rate(TARGET_SECONDS, now) < rate:
+                        self._mark_slow(other, now)
+        if lane.waiting.count:
+            self._grant_waiting_tickets(lane, now)
+
+    # Grants
+
+    def _has_room(self, ticket: Ticket, lane: _Lane, now: float) -> bool:
+        return not lane.count_blocking_bytes(ticket.byte_count, now) and self._can_search(lane, now)
+
+    def _can_search(self, lane: _Lane, now: float) -> bool:
+        if lane is self._background:  # The workers delay such a job, or refuse its announcement.
+            return True
+        new_count = sum(ticket.started_at > now - _ARRIVAL_SECONDS for ticket in lane.transfers)
+        return self._has_search_room(new_count, len(lane.transfers))
+
+    def _find_challenger(self, tickets: list[Ticket], now: float) -> Ticket | None:
+        """Return one whose sender may be far faster than those that fill the live window.
+
+        It passes the window, since only its rate can show that their bottleneck is not the link.
+        """
+        lane = self._live
+        rates = [ticket.estimate_rate(TARGET_SECONDS, now) for ticket in lane.transfers]
+        min_rate = _SLOW_RATIO * max(rates, default=math.inf)
+        for ticket in tickets:
+            is_known = ticket.sender.rate < math.inf
+            if (
+                ticket.sender.rate > min_rate
+                and ticket.deliver_decision is not None
+                and lane.challengers.get(is_known) not in lane.transfers
+                and all(other.sender is not ticket.sender for other in lane.transfers)
+            ):
+                if not self._can_search(lane, now):
+                    break
+                lane.challengers[is_known] = ticket
+                return ticket
+        return None
+
+    def _refuse_ticket(self, ticket: Ticket, lane: _Lane, now: float) -> OverloadedError:
+        is_link = lane.count_blocking_bytes(ticket.byte_count, now)
+        return OverloadedError(
+            f"this node's {'link' if is_link else 'scoring queue'} is full: {lane.waiting.count} "
+            f"requests wait, and {len(lane.transfers)} are in transit",
+            is_shedding=lane.record_decision(True, now),
+        )
+
+    def estimate_wait(self, ticket: Ticket) -> float:
+        """Return the seconds until the grants of the tickets that would precede `ticket`."""
+        lane = self._select_lane(ticket.sender, ticket.is_background)
+        if not lane.waiting.count:
+            return 0.0
+        mean_bytes = lane.waiting.byte_count / lane.waiting.count
+        rate = max(lane.window.meter.get_rate(), 1.0)
+        return lane.waiting.count_tickets_ahead(ticket) * mean_bytes / rate
+
+    def _compute_max_wait(self, ticket: Ticket, lane: _Lane, now: float) -> tuple[float, float]:
+        """Return the longest wait that the queue's length allows, and that the deadline allows."""
+        rate, timeout_seconds = max(lane.window.meter.get_rate(), 1.0), ticket.deadline - now
+        body_seconds = ticket.byte_count / rate
+        max_seconds = min(
+            max(_WAIT_PART_COUNT * body_seconds, _MIN_WAIT_SECONDS), _MAX_WAIT_SECONDS
+        )
+        is_burst = (
+            now - lane.waiting_since < _BURST_SECONDS and lane.refused_share <= _SHEDDING_SHARE
+        )
+        if ticket.deliver_decision is not None and (is_burst or ticket.is_background):
+            max_seconds = _BURST_SECONDS
+        # It shares the link with a full window, which holds the remainders of the other bodies.
+        shared_seconds = 1.5 * (body_seconds + 2 * lane.window.get_bytes(now) / rate)
+        transfer_seconds = max(min(shared_seconds, timeout_seconds / 2), 1.5 * body_seconds)
+        return max_seconds, timeout_seconds - transfer_seconds
+
+    def request_grant(self, ticket: Ticket, *, may_wait: bool, now: float) -> bool:
+        """Return True for a grant, or False if `ticket` waits. Raise OverloadedError otherwise."""
+        lane = self._select_lane(ticket.sender, ticket.is_background)
+        self._poll_transfers(TICK_SECONDS, now)
+        if (not lane.waiting.count and self._has_room(ticket, lane, now)) or (
+            lane is self._live and may_wait and self._find_challenger([ticket], now)
+        ):
+            if ticket.deliver_decision is not None:
+                self._start_transfer(ticket, lane, now)
+            return True
+        if not may_wait:
+            raise OverloadedError("this node has no room for a second copy of a request")
+        ticket.expires_at = min(now + _BURST_SECONDS, (now + ticket.deadline) / 2)
+        # Until then, the rate may be far below what the link carries.
+        if lane.window.is_saturated(now) or not self._can_search(lane, now):
+            max_seconds, deadline_seconds = self._compute_max_wait(ticket, lane, now)
+            if self.estimate_wait(ticket) > min(max_seconds, deadline_seconds):
+                raise self._refuse_ticket(ticket, lane, now)
+            ticket.expires_at = now + min(deadline_seconds, 2 * max_seconds + _MAX_WAIT_SECONDS)
+        self._add_waiting_ticket(ticket, lane, now)
+        return ticket.deliver_decision is None
+
+    def _add_waiting_ticket(self, ticket: Ticket, lane: _Lane, now: float) -> None:
+        self._lanes[ticket], self.needs_ticks = lane, True
+        lane.waiting.add_ticket(ticket)
+        lane.waiting_since = min(lane.waiting_since, now)
+        self._update_meters(lane, 0, now)
+
+    def _remove_waiting_ticket(self, ticket: Ticket, now: float, ends_turn: bool = False) -> None:
+        lane = self._lanes.pop(ticket)
+        lane.waiting.remove_ticket(ticket, ends_turn=ends_turn)
+        if not lane.waiting.count:
+            lane.waiting_since = math.inf
+        self._update_meters(lane, 0, now)
+
+    def _grant_ticket(self, ticket: Ticket, lane: _Lane, now: float) -> None:
+        self._remove_waiting_ticket(ticket, now, ends_turn=True)
+        if ticket.deliver_decision is not None:
+            self._start_transfer(ticket, lane, now)
+            ticket.deliver_decision(ticket, None)
+
+    def _grant_waiting_tickets(self, lane: _Lane, now: float) -> None:
+        while (ticket := next(iter(lane.waiting), None)) and self._has_room(ticket, lane, now):
+            self._grant_ticket(ticket, lane, now)
+
+    def run_tick(self, now: float) -> None:
+        """Call it every TICK_SECONDS while `needs_ticks` is set."""
+        self._poll_transfers(0.0, now)
+        for lane in self._all_lanes:
+            self._update_meters(lane, 0, now)
+            for ticket in list(lane.waiting):
+                if now > ticket.expires_at:
+                    self._remove_waiting_ticket(ticket, now)
+                    if ticket.deliver_decision is not None:
+                        ticket.deliver_decision(ticket, self._refuse_ticket(ticket, lane, now))
+                elif (other := self._select_lane(ticket.sender, ticket.is_background)) is not lane:
+                    self._remove_waiting_ticket(ticket, now)
+                    self._add_waiting_ticket(ticket, other, now)
+        needs_ticks = False
+        for lane in self._all_lanes:
+            self._grant_waiting_tickets(lane, now)
+            first = next(iter(lane.waiting), None)
+            blocking_bytes = lane.count_blocking_bytes(first.byte_count if first else math.inf, now)
+            round_trips = sorted(ticket.sender.round_trip_seconds for ticket in lane.transfers)
+            round_trip_seconds = round_trips[len(round_trips) // 2] if round_trips else 0.0
+            lane.window.adjust(blocking_bytes, first is not None, round_trip_seconds, now)
+            self._grant_waiting_tickets(lane, now)
+            if lane is self._live and (challenger := self._find_challenger([*lane.waiting], now)):
+                self._grant_ticket(challenger, lane, now)
+            needs_ticks |= bool(lane.waiting.count or blocking_bytes) or lane.window.has_trial
+        self.needs_ticks = needs_ticks

@@ -1,0 +1,94 @@
+"""A request's body from its announcement to its last byte, and the order of those that wait."""
+
+from __future__ import annotations
+
+import math
+from collections import deque
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+
+from refbank.errors import OverloadedError
+
+
+@dataclass(eq=False, slots=True)
+class Sender:
+    """One client. All of its connections share its path to this node."""
+
+    round_trip_seconds: float = math.inf  # the least one seen
+    rate: float = math.inf  # of its last body, in bytes per second
+    is_slow: bool = False  # Its last body stalled, or a far faster one overtook it.
+
+
+@dataclass(eq=False, slots=True, kw_only=True)
+class Ticket:
+    sender: Sender
+    byte_count: int
+    count_received_bytes: Callable[[], int] = int  # Any thread may call it.
+    is_background: bool = False
+    # Of one that may wait:
+    part_type: str = ""
+    credential_id: str = ""
+    deadline: float = math.inf  # by `time.monotonic`
+    # It gets None for a grant, on any thread and under a lock. If it is None, the body is sent at
+    # once, and the ticket only occupies its position in the queue.
+    deliver_decision: Callable[[Ticket, OverloadedError | None], None] | None = None
+    # Set by the GrantQueue.
+    expires_at: float = math.inf  # of its wait
+    started_at: float = math.inf
+    received_bytes: int = 0
+    progressed_at: float = math.inf
+    progressed_bytes: int = 0  # `received_bytes` at that time
+    is_stalled: bool = False
+    overtaking_rate: float = 0.0  # of the fastest body that began and ended during this one
+
+    def estimate_rate(self, min_seconds: float, now: float) -> float:
+        """Until it has run for `min_seconds`, return that of the sender's last body."""
+        seconds = now - self.started_at
+        return self.received_bytes / seconds if seconds > min_seconds else self.sender.rate
+
+
+class TicketQueue:
+    """Part types take turns, and so do the credentials within one part type."""
+
+    def __init__(self) -> None:
+        self._queues: dict[str, dict[str, deque[Ticket]]] = {}  # each in the order of the turns
+        self._counts: dict[str, int] = {}
+        self.count = self.byte_count = 0
+
+    def __iter__(self) -> Iterator[Ticket]:
+        for queues in self._queues.values():
+            for queue in queues.values():
+                yield from queue
+
+    def count_tickets_ahead(self, ticket: Ticket) -> int:
+        """Return how many of the present tickets would precede a new `ticket`."""
+        queues = self._queues.get(ticket.part_type, {})
+        turn_count = len(queues.get(ticket.credential_id, ())) + 1
+        own_count = len(queues)
+        if turn_count > 1:
+            own_count = sum(min(len(queue), turn_count) for queue in queues.values())
+        return own_count + sum(
+            min(count, own_count + 1)
+            for part_type, count in self._counts.items()
+            if part_type != ticket.part_type
+        )
+
+    def add_ticket(self, ticket: Ticket) -> None:
+        queues = self._queues.setdefault(ticket.part_type, {})
+        queues.setdefault(ticket.credential_id, deque()).append(ticket)
+        self._counts[ticket.part_type] = self._counts.get(ticket.part_type, 0) + 1
+        self.count, self.byte_count = self.count + 1, self.byte_count + ticket.byte_count
+
+    def remove_ticket(self, ticket: Ticket, *, ends_turn: bool = False) -> None:
+        part_type, credential_id = ticket.part_type, ticket.credential_id
+        queues = self._queues[part_type]
+        queues[credential_id].remove(ticket)
+        self._counts[part_type] -= 1
+        self.count, self.byte_count = self.count - 1, self.byte_count - ticket.byte_count
+        if ends_turn:
+            queues[credential_id] = queues.pop(credential_id)
+            self._queues[part_type] = self._queues.pop(part_type)
+        if not queues[credential_id]:
+            del queues[credential_id]
+        if not queues:
+            del self._queues[part_type], self._counts[part_type]

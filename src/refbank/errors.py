@@ -51,9 +51,14 @@ class OverloadedError(UnavailableError):
     http_status = 429
 
     def __init__(
-        self, *arguments: object, is_shedding: bool = False, retry_seconds: float | None = None
+        self,
+        *arguments: object,
+        is_shedding: bool = False,
+        retry_seconds: float | None = None,
+        was_announced: bool = False,
     ) -> None:
         super().__init__(*arguments)
+        self.was_announced = was_announced  # The node refused the request before its body was sent.
         self.retry_seconds = retry_seconds  # An earlier retry would only add to the overload.
         self.is_shedding = is_shedding  # The node refuses so many live parts that no retry helps.
 

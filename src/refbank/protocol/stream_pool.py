@@ -45,11 +45,12 @@ class PooledStream:
     frames: FrameStream
     upgrade: aiohttp.ClientResponse  # owns the connection
     used_at: float = 0.0
+    uses_grants: bool = False
     credit_bytes: int = 0
     credit_expires_at: float = 0.0
     is_granted: bool = False  # by the last reply
 
-    def __post_init__(self) -> None:
+    def read_upgrade_headers(self) -> None:
         self.uses_grants = parse_frame_version(self.upgrade.headers) >= GRANT_FRAME_VERSION
         if CREDIT_HEADER in self.upgrade.headers:
             with contextlib.suppress(msgspec.DecodeError):

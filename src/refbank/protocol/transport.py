@@ -470,7 +470,9 @@ class Transport:
         except BaseException:
             response.close()
             raise
-        return PooledStream(FrameStream(connection.transport), response)
+        stream = PooledStream(FrameStream(connection.transport), response)
+        stream.read_upgrade_headers()
+        return stream
 
     async def exchange_frames(
         self, url: str, path: str, header: bytes, body: Chunks, is_paced: bool = False

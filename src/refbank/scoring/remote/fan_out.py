@@ -56,8 +56,12 @@ async def request_shard_scores(
         # Only a gateway names a caller, and it sends its own credential.
         if options.caller is not None and reply.error.code == AuthenticationError.code:
             raise create_node_refusal(url, reply.error.message)
-        if reply.is_shedding:
-            raise OverloadedError(reply.error.message, is_shedding=True)
+        if reply.error.code == OverloadedError.code:
+            raise OverloadedError(
+                reply.error.message,
+                is_shedding=reply.is_shedding,
+                was_announced=reply.was_announced,
+            )
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))
     marks = decode_marks(reply.marks, len(patches))

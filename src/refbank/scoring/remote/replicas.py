@@ -14,7 +14,7 @@ from refbank.errors import OverloadedError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions, Priority
 from refbank.protocol.channels import ChannelName
 from refbank.protocol.failover import race_nodes
-from refbank.protocol.messages import Replica, Route
+from refbank.protocol.messages import Credential, Replica, Route
 from refbank.protocol.node_health import OUTAGE_TIMEOUT_SECONDS, NodeHealth, Probe, Status
 from refbank.protocol.scores import PATCHES_PER_PART, ScoreResult, ShardReply, ShardRequest
 
@@ -24,6 +24,7 @@ _MIN_HEDGE_SECONDS: dict[Priority, float] = {"live": 0.07, "background": OUTAGE_
 _MIN_PROBED_SECONDS = 0.02  # on a node; faster requests gain too little from a probe
 _MIN_USUAL_SECONDS = 0.01  # Below it, no replica counts as slow.
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node is idle
+_OVERLOAD_SECONDS = 5.0  # after a refused body, patches go only to a node whose probe shows room
 _REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
 _PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
 
@@ -79,6 +80,8 @@ class Replicas:
         # While it returns True, a request fails as soon as all of its replicas are down.
         self.has_gateway: Callable[[], bool] = lambda: False
         self._estimates = {priority: LatencyEstimate() for priority in _MIN_HEDGE_SECONDS}
+        # A node refuses each caller and priority separately. An entry ends with its overload.
+        self._overloaded_until: dict[tuple[Priority, Credential | None], float] = {}
         self._refusing_until: dict[str, float] = {}  # by URL
 
     async def connect_to_replicas(self) -> None:
@@ -182,6 +185,24 @@ class Replicas:
         send_to_url: Callable[[str, CallOptions], Awaitable[tuple[ScoreResult, ShardReply]]],
     ) -> ScoreResult:
         """Return the first answer of a replica of `request.shards`."""
+        key, now = (options.priority, options.caller), time.monotonic()
+        is_overloaded = now < self._overloaded_until.get(key, 0.0)
+        try:
+            return await self._race_replicas(request, options, send_to_url, is_overloaded)
+        except OverloadedError as error:
+            if not error.was_announced:
+                now = time.monotonic()
+                current = {other: end for other, end in self._overloaded_until.items() if end > now}
+                self._overloaded_until = current | {key: now + _OVERLOAD_SECONDS}
+            raise
+
+    async def _race_replicas(
+        self,
+        request: ShardRequest,
+        options: CallOptions,
+        send_to_url: Callable[[str, CallOptions], Awaitable[tuple[ScoreResult, ShardReply]]],
+        is_overloaded: bool,
+    ) -> ScoreResult:
         health, estimate = self._health, self._estimates[options.priority]
         part_count = max(1.0, request.patch_count / PATCHES_PER_PART)
         hedge_seconds = estimate.compute_hedge_seconds(options.priority, part_count)
@@ -191,14 +212,14 @@ class Replicas:
         encode_probe = functools.partial(
             dataclasses.replace(options, deadline=None).encode_extension, request.part_type
         )
-        if estimate.probe_gain_seconds > 0:
+        if is_overloaded or estimate.probe_gain_seconds > 0:
             healthy_urls = [
                 url
                 for url in urls[:2]
                 if health.get_status(url) is Status.HEALTHY
                 and health.accepts_optional_request(url, "frames")
             ]
-            if len(healthy_urls) == 2:
+            if is_overloaded or len(healthy_urls) == 2:
                 probed_url, backlog_seconds = await self._compare_backlogs(
                     healthy_urls, encode_probe, hedge_seconds
                 )

@@ -301,10 +301,9 @@ class _Session(FrameConnection):
             self.expect_frame()
             return
         self.stop_request()
-        if pending.options.is_hedge:  # Its part is not refused.
-            self._send_refusal(refusal)
-        else:
-            self.send_error(refusal)
+        if not pending.options.is_hedge:  # Otherwise its part is not refused.
+            record_request(SHARD_SCORES_PATH, refusal.http_status, 0.0)
+        self._send_refusal(refusal, was_announced=True)
 
     def _send_outcome(self, job: SearchJob, outcome: ScoreResult | RefbankError) -> None:
         if self._pending is not job:
@@ -349,11 +348,12 @@ class _Session(FrameConnection):
         self._pending = None
         self._send_refusal(error)
 
-    def _send_refusal(self, error: RefbankError) -> None:
+    def _send_refusal(self, error: RefbankError, *, was_announced: bool = False) -> None:
         self._admission.finish_body(is_complete=False)
         reply = ShardReply(
             error=ErrorResponse(code=error.code, message=str(error)),
             is_shedding=isinstance(error, OverloadedError) and error.is_shedding,
+            was_announced=was_announced,
             replica_count=self._node.scoring.replica_counts.get(self._part_type_name, 0),
         )
         self.send_frame(msgspec.json.encode(reply))

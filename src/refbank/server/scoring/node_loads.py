@@ -4,14 +4,10 @@ from __future__ import annotations
 
 import math
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING
 
 from refbank.protocol.messages import Member
+from refbank.server.scoring.plan_inputs import GIL_SECONDS_PER_PART, Demand, Host
 
-if TYPE_CHECKING:
-    from refbank.server.scoring.planning import Demand, Host
-
-GIL_SECONDS_PER_PART = 0.001  # with TLS; all workers of a node share one interpreter lock
 # Of a node's cores for searches, or of its GIL. A machine holds 100 ms up to about half of its
 # cores. TLS and networking double the searches' share, as does the failure of the other replica.
 MAX_UTILIZATION = 0.125

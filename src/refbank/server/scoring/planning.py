@@ -10,26 +10,24 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from typing import TypeVar
 
-from refbank.forks import cached_property
 from refbank.protocol.limits import MAX_PART_TYPE_COUNT
-from refbank.protocol.messages import Member, PartType
-from refbank.replication.residency import BYTES_PER_VALUE, estimate_row_bytes
+from refbank.protocol.messages import Member
 from refbank.server.cluster.peers import rank_members
 from refbank.server.scoring.node_loads import (
-    GIL_SECONDS_PER_PART,
     MAX_UTILIZATION,
     MIN_UTILIZATION,
     SATURATED_UTILIZATION,
     NodeLoads,
 )
+from refbank.server.scoring.plan_inputs import Demand as Demand
+from refbank.server.scoring.plan_inputs import Host as Host
 
 T = TypeVar("T")
 Assignment = dict[Member, tuple[int, ...]]
 
-_RESIDENT_BYTES_PER_VALUE = 5  # float32 rows and their index, without the copies of wide rows
 # The only replica of a shard may exceed a node's budget, which is a part of its memory.
 _MAX_OVERCOMMIT = 1.6
 # A node that can leave rows on its disk takes more than its budget holds as resident rows. The
@@ -61,70 +59,6 @@ def _iterate_with_pauses(items: Iterable[T]) -> Iterator[T]:
 def _get_ranker(members: tuple[Member, ...]) -> Callable[[str], list[Member]]:
     """Return `rank_members` of a part type's name. Its results outlast a plan, and are shared."""
     return functools.lru_cache(MAX_PART_TYPE_COUNT)(functools.partial(rank_members, members))
-
-
-@dataclass(frozen=True)
-class Host:
-    member: Member
-    core_count: int
-    memory_bytes: int
-    loaded_counts: Mapping[str, int] = field(default_factory=dict)  # shards, with loading ones
-    shard_limits: Mapping[str, int] = field(default_factory=dict)  # by its disk; see disk_budget.py
-    loading_names: frozenset[str] = frozenset()
-    is_upgraded: bool = True  # False for release 0.6.0, whose plan differs
-
-
-@dataclass(frozen=True)
-class Demand:
-    part_type: PartType
-    row_count: int
-    core_count: float  # in use for scoring
-    parts_per_second: float = 0.0
-    bank_count: int = 1  # 2 while `stable` may have other bases than the head
-    is_tight: bool = False  # It gets no room to grow, since another bank would have no replica.
-
-    def compute_utilization(self, host: Host) -> float:
-        """Return how busy `host` would be as the only replica."""
-        gil_utilization = self.parts_per_second * GIL_SECONDS_PER_PART
-        return max(self.core_count / host.core_count, gil_utilization)
-
-    @property
-    def name(self) -> str:
-        return self.part_type.name
-
-    @property
-    def is_busy(self) -> bool:
-        return bool(self.core_count or self.parts_per_second)
-
-    @cached_property
-    def copy_factor(self) -> float:
-        """Return how much the copies of wide rows enlarge a bank. Rows on a disk have none."""
-        dimension = self.part_type.dimension
-        return estimate_row_bytes("rows", dimension) / (BYTES_PER_VALUE["rows"] * dimension)
-
-    @cached_property
-    def tight_row_count(self) -> int:
-        """Return the rows, rounded up by at most a sixteenth, or to a multiple of 1,024."""
-        step = max(1 << max(self.row_count.bit_length() - 5, 0), 1024)
-        return -(-self.row_count // step) * step
-
-    @cached_property
-    def shard_bytes(self) -> int:
-        # Rounded up to a power of two, so that a growing bank seldom moves.
-        row_count = min(self.part_type.capacity, 1 << max(self.row_count - 1, 0).bit_length())
-        if self.is_tight:
-            row_count = min(row_count, self.tight_row_count)
-        row_count *= self.bank_count
-        total_bytes = row_count * self.part_type.dimension * _RESIDENT_BYTES_PER_VALUE
-        return round(total_bytes * self.copy_factor) // self.part_type.shard_count + 1
-
-    @cached_property
-    def at_capacity(self) -> Demand:
-        return replace(self, row_count=self.part_type.capacity)
-
-    @property
-    def bank_bytes(self) -> int:
-        return self.shard_bytes * self.part_type.shard_count
 
 
 class _Planner:

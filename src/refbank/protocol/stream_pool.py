@@ -78,8 +78,9 @@ class PooledStream:
         return byte_count <= credit_bytes and time.monotonic() < self.credit_expires_at
 
     def close(self) -> None:
-        # The kernel would otherwise keep sending an abandoned body.
-        discard_unsent_bytes(self.frames.transport.get_extra_info("socket"))
+        # The kernel would otherwise keep sending an abandoned body. Closed TLS has no socket.
+        if (connection := self.frames.transport.get_extra_info("socket")) is not None:
+            discard_unsent_bytes(connection)
         self.frames.transport.abort()
         self.upgrade.close()
 

@@ -47,7 +47,8 @@ async def test_only_intact_values_of_the_known_format_are_read():
     async def read_value(stored):
         async def post_request(path, body):
             item = {"key": base64.b64encode(b"key"), "value": base64.b64encode(stored)}
-            return {"header": {"revision": 1}, "responses": [{"response_range": {"kvs": [item]}}]}
+            responses = [{}, {"response_range": {"kvs": [item]}}]
+            return {"header": {"revision": 1}, "succeeded": True, "responses": responses}
 
         result = await run_transaction(post_request, encode_transaction(reads=["key"]))
         return result.records["key"].value

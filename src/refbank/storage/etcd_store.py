@@ -92,7 +92,7 @@ def encode_transaction(
             ),
             *read_operations,
         ],
-        "failure": read_operations,
+        "failure": read_operations if conditions else [],  # It would double the Raft entry.
     }
 
 
@@ -184,9 +184,13 @@ class EtcdStore:
             result = await run_on_member(endpoint)
             written = dict.fromkeys(put_keys if result.succeeded else (), result.revision)
             expected = written | {key: record.revision for key, record in result.records.items()}
-            await self._revision_check.confirm_revisions(
-                endpoint, [*reads, *written], result.revision, expected
-            )
+            progress.is_confirming = True
+            try:
+                await self._revision_check.confirm_revisions(
+                    endpoint, [*reads, *written], result.revision, expected
+                )
+            finally:
+                progress.is_confirming = False
             return result
 
         async def run_on_member(endpoint: str) -> TransactionResult:

@@ -13,6 +13,7 @@ import asyncio
 import contextlib
 import ctypes
 import fcntl
+import functools
 import multiprocessing
 import os
 import random
@@ -139,9 +140,10 @@ def answer_parts(connection: socket.socket) -> None:
 def send_bulk(arguments: argparse.Namespace, start_at: float) -> None:
     async def send_forever(pacer: LinkPacer, connection: socket.socket) -> None:
         connection.setblocking(False)
-        with pacer.pace_socket(None if arguments.unpaced else connection):
+        write = functools.partial(asyncio.get_running_loop().sock_sendall, connection)
+        with pacer.pace_socket(None if arguments.unpaced else connection) as writer:
             while True:
-                await asyncio.get_running_loop().sock_sendall(connection, content)
+                await writer.write_content(write, content)
                 await asyncio.sleep(0)
 
     async def send_all() -> None:

@@ -15,28 +15,41 @@ import struct
 import sys
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from refbank.protocol.link_rate import MIN_INTERVAL_SECONDS, LinkRate, LinkSample
+from refbank.protocol.paced_writes import PacedWriter, WriteQueue
 from refbank.system.sockets import set_optional_option
 
 _IDLE_INTERVAL_SECONDS = 0.05  # while no connection has bytes to send
 _RATE_LIFETIME_SECONDS = 10.0  # without a sample
 _MAX_RATE, _UNLIMITED_RATE = 2**31 - 1, -1
-_TCP_INFO = struct.Struct("=16xI4xI40xI72xII24xQ8xI")
+_MAX_WRITE_AHEAD_SECONDS, _LATENESS_HALF_LIFE_SECONDS = 0.5, 1.0
+# Transfers that fit in TCP's window are never seen waiting, but many of them fill a slow link.
+_SMALL_TRANSFER_DELAY_SECONDS = 0.1
+_TCP_INFO = struct.Struct("=16xI4xII36xI48xQ16xII24xQ")
 
 
 class TcpInfo(NamedTuple):
-    """Fields of Linux's `struct tcp_info`, which has had all of them since 4.18."""
+    """Fields of Linux's `struct tcp_info`, which has had all of them since 4.10."""
 
     segment_bytes: int
     unacknowledged_segment_count: int
+    selectively_acknowledged_count: int
     round_trip_microseconds: int
+    acknowledged_bytes: int
     unsent_bytes: int
     min_round_trip_microseconds: int
     receiver_limited_microseconds: int
-    delivered_segment_count: int
+
+    @property
+    def delivered_bytes(self) -> int:
+        return self.acknowledged_bytes + self.selectively_acknowledged_count * self.segment_bytes
+
+    @property
+    def queue_seconds(self) -> float:
+        return (self.round_trip_microseconds - self.min_round_trip_microseconds) / 1e6
 
 
 def read_tcp_info(connection: Any) -> TcpInfo | None:
@@ -63,20 +76,20 @@ class _Connection:
             self.option_value = value
 
 
-@dataclass
 class _Link:
     """The paced connections to one host. They share one rate, which outlives each of them."""
 
-    rate: LinkRate
-    sampled_at: float
-    updated_at: float  # when `rate` got its last sample
-    connections: dict[int, _Connection] = field(default_factory=dict)  # by the socket's id
+    def __init__(self, info: TcpInfo, now: float) -> None:
+        self.rate = LinkRate(info.min_round_trip_microseconds / 1e6)
+        self.sampled_at = self.updated_at = now  # the latter when `rate` got its last sample
+        self.connections: dict[int, _Connection] = {}  # by the socket's id
+        self.queue = WriteQueue(self.rate, info.segment_bytes)
 
     def count_senders(self) -> int:
-        return sum(connection.is_sending for connection in self.connections.values())
+        return max(sum(connection.is_sending for connection in self.connections.values()), 1)
 
     def divide_rate(self) -> None:
-        bytes_per_second = self.rate.bytes_per_second / max(self.count_senders(), 1)
+        bytes_per_second = self.rate.bytes_per_second / self.count_senders()
         for connection in self.connections.values():
             connection.set_rate(bytes_per_second)
 
@@ -84,102 +97,107 @@ class _Link:
         if (connection := self.connections.pop(key, None)) is not None:
             connection.set_rate(math.inf)
 
-    def sample_connections(self, now: float) -> None:
-        delivered_bytes, round_trip_seconds, segment_bytes = 0, math.inf, 0
+    def sample_connections(self, now: float, write_ahead_seconds: float) -> None:
+        delivered_bytes, unsent_bytes, round_trip_seconds = 0, 0, math.inf
+        is_busy, segment_bytes = self.queue.has_waiters(), self.queue.segment_bytes
         for key, connection in list(self.connections.items()):
             previous, info = connection.info, read_tcp_info(connection.socket)
             if info is None:
                 self.release_connection(key)
                 continue
-            connection.info = info
+            connection.info, self.queue.segment_bytes = info, info.segment_bytes
+            delivered_bytes += (byte_count := info.delivered_bytes - previous.delivered_bytes)
             # A receiver that reads slowly also acknowledges late, which is not the link's delay.
             is_blocked = info.receiver_limited_microseconds > previous.receiver_limited_microseconds
             connection.is_sending = info.unsent_bytes > 0 and not is_blocked
-            if connection.is_sending or (previous.unsent_bytes > 0 and not is_blocked):
-                segment_bytes = max(segment_bytes, info.segment_bytes)
-            segment_count = (
-                info.delivered_segment_count - previous.delivered_segment_count
-            ) % 2**32
-            delivered_bytes += segment_count * info.segment_bytes
-            if segment_count and not is_blocked:
-                round_trip_seconds = min(round_trip_seconds, info.round_trip_microseconds / 1e6)
+            if not is_blocked:
+                unsent_bytes += info.unsent_bytes
+                is_busy |= info.unsent_bytes > 0 or previous.unsent_bytes > 0
+                if previous.unacknowledged_segment_count:
+                    is_busy |= info.queue_seconds > _SMALL_TRANSFER_DELAY_SECONDS
+                if byte_count > 0:
+                    round_trip_seconds = min(round_trip_seconds, info.round_trip_microseconds / 1e6)
             if not (
                 connection.is_writing or info.unsent_bytes or info.unacknowledged_segment_count
             ):
                 self.release_connection(key)
-        if segment_bytes:
-            sender_count, seconds = max(self.count_senders(), 1), now - self.sampled_at
+        if is_busy:
+            seconds, count = now - self.sampled_at, self.count_senders()
             self.rate.record_sample(
                 LinkSample(
-                    seconds, delivered_bytes, round_trip_seconds, sender_count, segment_bytes
+                    time.time(), seconds, delivered_bytes, round_trip_seconds, count, segment_bytes
                 )
             )
             self.updated_at = now
         self.sampled_at = now
         self.divide_rate()
+        self.queue.record_unsent_bytes(unsent_bytes, write_ahead_seconds)
 
 
 class LinkPacer:
-    """Paces the bulk transfers that one event loop sends."""
+    """Paces the bulk transfers of one event loop."""
 
     def __init__(self) -> None:
-        self._links: dict[str, _Link] = {}  # by host
+        self._links: dict[str, _Link] = {}  # by host, in the order of their last activation
         self._active_links: dict[str, _Link] = {}  # those with connections
-        self._timer: asyncio.TimerHandle | None = None
+        self._due_at: float | None = None  # of the next samples
+        self._lateness_seconds, self._sampled_at = 0.0, -math.inf
 
-    def _add_connection(self, connection: Any) -> _Connection | None:
-        if (info := read_tcp_info(connection)) is None:
-            return None
-        try:
-            host, now = connection.getpeername()[0], time.monotonic()
-        except OSError:  # The peer has reset it.
-            return None
+    def _activate_link(self, host: str, info: TcpInfo) -> _Link:
         if (link := self._active_links.get(host)) is None:
-            link = self._links.pop(host, None)
+            link, now = self._links.pop(host, None), time.monotonic()
             if link is None or now - link.updated_at > _RATE_LIFETIME_SECONDS:
-                link = _Link(LinkRate(info.min_round_trip_microseconds / 1e6), now, now)
+                link = _Link(info, now)
             link.sampled_at = now
             self._links[host] = self._active_links[host] = link
-            self._forget_oldest_link(now)
-        paced = link.connections.setdefault(id(connection), _Connection(connection, info))
-        paced.is_writing = paced.is_sending = True
-        link.divide_rate()
-        self._start_timer(MIN_INTERVAL_SECONDS)
-        return paced
+            oldest_host, oldest = next(iter(self._links.items()))
+            if not oldest.connections and now - oldest.updated_at > _RATE_LIFETIME_SECONDS:
+                del self._links[oldest_host]
+        return link
 
-    def _forget_oldest_link(self, now: float) -> None:
-        host, link = next(iter(self._links.items()))
-        if not link.connections and now - link.updated_at > _RATE_LIFETIME_SECONDS:
-            del self._links[host]
-
-    def _start_timer(self, seconds: float) -> None:
-        if self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(seconds, self._sample_links)
+    def _schedule_samples(self, seconds: float) -> None:
+        if self._due_at is None:
+            self._due_at = time.monotonic() + seconds
+            asyncio.get_running_loop().call_later(seconds, self._sample_links)
 
     def _sample_links(self) -> None:
-        self._timer, now, is_busy = None, time.monotonic(), False
+        now, is_busy = time.monotonic(), False
+        decay = 0.5 ** ((now - self._sampled_at) / _LATENESS_HALF_LIFE_SECONDS)
+        self._lateness_seconds = max(decay * self._lateness_seconds, now - (self._due_at or now))
+        self._due_at, self._sampled_at = None, now
         for host, link in list(self._active_links.items()):
-            link.sample_connections(now)
+            # The kernel must have bytes to send for as long as this process may not run.
+            link.sample_connections(now, min(self._lateness_seconds, _MAX_WRITE_AHEAD_SECONDS))
             is_busy |= now - link.updated_at < _IDLE_INTERVAL_SECONDS
             if not link.connections:
                 del self._active_links[host]
         if self._active_links:
-            self._start_timer(MIN_INTERVAL_SECONDS if is_busy else _IDLE_INTERVAL_SECONDS)
+            self._schedule_samples(MIN_INTERVAL_SECONDS if is_busy else _IDLE_INTERVAL_SECONDS)
 
     @contextlib.contextmanager
-    def pace_socket(self, connection: Any) -> Iterator[None]:
+    def pace_socket(self, connection: Any) -> Iterator[PacedWriter]:
         """Pace what any thread writes to the TCP socket inside the context, until it has arrived.
 
         `connection` may be None or closed.
         """
-        paced = self._add_connection(connection)
+        host = None
+        if (info := read_tcp_info(connection)) is not None:
+            with contextlib.suppress(OSError):  # The peer has reset it.
+                host = connection.getpeername()[0]
+        if info is None or host is None:
+            yield PacedWriter()
+            return
+        link = self._activate_link(host, info)
+        paced = link.connections.setdefault(id(connection), _Connection(connection, info))
+        paced.is_writing = paced.is_sending = True
+        link.divide_rate()
+        self._schedule_samples(MIN_INTERVAL_SECONDS)
         try:
-            yield
+            yield PacedWriter(link.queue)
         finally:
-            if paced is not None:
-                paced.is_writing = False
+            paced.is_writing = False
 
-    def pace_response(self, request: Any) -> contextlib.AbstractContextManager[None]:
+    def pace_response(self, request: Any) -> contextlib.AbstractContextManager[PacedWriter]:
         """Like `pace_socket`, for the connection of aiohttp's server `request`."""
         return self.pace_socket(request.get_extra_info("socket"))
 

@@ -1,8 +1,14 @@
 """The rate at which bulk transfers may send to one host, from the queue's delay. No I/O.
 
-The rate rises until the delay exceeds its target, and then stays below the delivered rate until the
-queue is empty. All senders into a link see the same queue, so they empty it together. A queue that
-remains belongs to other traffic or to a longer path, and becomes part of the base round trip.
+The rate is the delivered one, corrected so that the delay approaches a target. Other traffic
+lengthens the queue, and thereby displaces the transfers. Senders cannot tell each other from such
+traffic, so they all follow one cycle of the wall clock:
+
+1. Those that other traffic has starved compete with it for a second, as plain TCP would.
+2. All yield.
+3. All slow down briefly, which empties a queue of their own. What remains belongs to other traffic
+   or to a longer path, and becomes part of the base round trip.
+
 See journal/link-pacing.md.
 """
 
@@ -11,25 +17,33 @@ from __future__ import annotations
 import math
 from typing import NamedTuple
 
-TARGET_DELAY_SECONDS = 0.008
+TARGET_DELAY_SECONDS = 0.006
+MAX_COMPETING_DELAY_SECONDS = 0.1  # a tenth of etcd's election timeout
 MIN_BYTES_PER_SECOND = 25_000  # above the rate at which a node ends a request as too slow
 MIN_INTERVAL_SECONDS = 0.01
-REBASE_SECONDS = 2.0  # of draining, after which the remaining delay is not the transfers' own
+# On a path with a short round trip, Linux paces bursts of up to 64 KiB. Below this rate, one of
+# them would far exceed the target, so the writers send smaller pieces.
+_BURST_BYTES, MIN_KERNEL_RATE = 2**16, 4_000_000
+
+_CYCLE_SECONDS, _COMPETITION_SECONDS, _DRAIN_SECONDS = 2.0, 1.0, 0.2
+_DRAIN_GAIN = 0.88
+_STARVED_SHARE = 0.6  # of the time in which the transfers yield, above which they compete
+_MIN_SHARE = 0.25  # of the link's capacity
 _MIN_SEGMENTS_PER_SECOND = 15
 _INTERVAL_SEGMENT_COUNT, _MAX_INTERVAL_SECONDS = 12, 0.15  # fewer acknowledgements are too noisy
+_DELIVERY_WEIGHT = 0.4  # of an interval in the smoothed rate
 _DELAYED_ACK_SECONDS = 0.045
-_MIN_SHARE = 0.25  # of the recent peak rate, and of a link whose queue other traffic keeps filled
-_MAX_FOREIGN_DELAY_SECONDS = 0.15
-_RECENT_SECONDS, _CAPACITY_SECONDS = 0.4, 15.0
+_PEAK_SECONDS, _CAPACITY_SECONDS = 0.4, 15.0
 
 
 class LinkSample(NamedTuple):
-    """What the connections with unsent bytes did since the previous sample."""
+    """What the connections to one host did since the previous sample."""
 
+    unix_time: float
     elapsed_seconds: float
     delivered_bytes: int
     round_trip_seconds: float  # infinite if nothing was acknowledged
-    connection_count: int
+    connection_count: int  # with unsent bytes
     segment_bytes: int
 
 
@@ -48,6 +62,19 @@ class _WindowedMaximum:
         return max(self._previous, self._current)
 
 
+class _Interval(NamedTuple):
+    """Enough samples for one decision. Rates are in bytes per second."""
+
+    seconds: float
+    delivered_rate: float  # smoothed
+    peak_rate: float  # of the last second
+    capacity_rate: float  # the peak of the last half minute
+    queue_seconds: float
+    target_seconds: float
+    response_seconds: float  # after which a new rate shows in the samples
+    fairness_rate: float  # added by each sender, so that their rates converge
+
+
 class LinkRate:
     """`bytes_per_second` is infinite until a queue has formed, so TCP's own start applies."""
 
@@ -55,74 +82,120 @@ class LinkRate:
         """`path_seconds` is the shortest round trip that the kernel has measured."""
         self.bytes_per_second = math.inf
         self._path_seconds = self._base_seconds = path_seconds
-        self._recent_peak = _WindowedMaximum(_RECENT_SECONDS)
+        self._peak = _WindowedMaximum(_PEAK_SECONDS)
         self._capacity = _WindowedMaximum(_CAPACITY_SECONDS)
-        self._interval_seconds, self._interval_bytes = 0.0, 0
-        self._interval_round_trip = math.inf
-        self._drain_seconds: float | None = None  # None while the rate rises
-        self._drain_round_trip = math.inf  # the shortest one of the current drain
-        self._empty_interval_count = 0
+        self._delivered_rate: float | None = None
+        # Of the samples since the last interval.
+        self._elapsed_seconds, self._delivered_bytes, self._round_trip_seconds = 0.0, 0, math.inf
+        # For how long the queue has exceeded its target, and the shortest round trip meanwhile.
+        self._excess_seconds, self._excess_round_trip = 0.0, math.inf
+        self._empty_interval_count, self._starved_share = 0, 0.0
+        self._has_drained = True  # whether the queue was empty at the end of the last cycle
 
     def record_sample(self, sample: LinkSample) -> None:
-        self._interval_seconds += sample.elapsed_seconds
-        self._interval_bytes += sample.delivered_bytes
+        self._elapsed_seconds += sample.elapsed_seconds
+        self._delivered_bytes += sample.delivered_bytes
         if math.isfinite(sample.round_trip_seconds):
-            self._interval_round_trip = sample.round_trip_seconds
+            self._round_trip_seconds = sample.round_trip_seconds
             self._base_seconds = min(self._base_seconds, sample.round_trip_seconds)
             self._path_seconds = min(self._path_seconds, sample.round_trip_seconds)
-        seconds, byte_count = self._interval_seconds, self._interval_bytes
-        has_enough_bytes = byte_count >= _INTERVAL_SEGMENT_COUNT * sample.segment_bytes
+        has_enough_bytes = self._delivered_bytes >= _INTERVAL_SEGMENT_COUNT * sample.segment_bytes
         if (
-            math.isfinite(self._interval_round_trip)
-            and seconds >= max(0.8 * MIN_INTERVAL_SECONDS, self._base_seconds / 2)
-            and (has_enough_bytes or seconds >= _MAX_INTERVAL_SECONDS)
+            math.isfinite(self._round_trip_seconds)
+            and self._elapsed_seconds >= max(0.8 * MIN_INTERVAL_SECONDS, self._base_seconds / 2)
+            and (has_enough_bytes or self._elapsed_seconds >= _MAX_INTERVAL_SECONDS)
         ):
-            self._update_rate(byte_count / seconds, seconds, self._interval_round_trip, sample)
-            self._interval_seconds, self._interval_bytes = 0.0, 0
-            self._interval_round_trip = math.inf
+            interval = self._measure_interval(sample)
+            self._update_base(interval)
+            rate = self._compute_rate(interval, sample.unix_time % _CYCLE_SECONDS)
+            min_rate = max(MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes)
+            self.bytes_per_second = max(rate, min_rate)
+            self._elapsed_seconds, self._delivered_bytes = 0.0, 0
+            self._round_trip_seconds = math.inf
 
-    def _update_rate(
-        self, delivered: float, seconds: float, round_trip: float, sample: LinkSample
-    ) -> None:
-        """`delivered` is in bytes per second, over the last `seconds`."""
-        peak = self._recent_peak.update_maximum(delivered, seconds)
-        capacity = self._capacity.update_maximum(delivered, seconds)
-        segment_seconds = sample.segment_bytes / max(capacity, MIN_BYTES_PER_SECOND)
+    def _measure_interval(self, sample: LinkSample) -> _Interval:
+        seconds = self._elapsed_seconds
+        delivered = max(self._delivered_bytes, 0) / seconds
+        if self._delivered_rate is not None:
+            delivered = self._delivered_rate + _DELIVERY_WEIGHT * (delivered - self._delivered_rate)
+        self._delivered_rate = delivered
+        capacity = max(self._capacity.update_maximum(delivered, seconds), MIN_BYTES_PER_SECOND)
+        segment_seconds = sample.segment_bytes / capacity
         # A receiver acknowledges a segment only with the next one, or after its timer.
         noise_seconds = min(2 * sample.connection_count * segment_seconds, _DELAYED_ACK_SECONDS)
+        if capacity >= MIN_KERNEL_RATE:  # A burst's last segment waits for the others.
+            noise_seconds = max(noise_seconds, _BURST_BYTES / capacity / 4)
         # A queue divides its link in proportion to the bytes that each sender keeps in it.
-        foreign_seconds = min(self._base_seconds - self._path_seconds, _MAX_FOREIGN_DELAY_SECONDS)
-        target_seconds = max(
-            TARGET_DELAY_SECONDS, 2 * segment_seconds, 2 * _MIN_SHARE * foreign_seconds
+        foreign_seconds = min(self._base_seconds - self._path_seconds, MAX_COMPETING_DELAY_SECONDS)
+        share_seconds = _MIN_SHARE / (1 - _MIN_SHARE) * foreign_seconds
+        target_seconds = max(TARGET_DELAY_SECONDS, 2 * segment_seconds, share_seconds)
+        response_seconds = 2 * (self._base_seconds + target_seconds)
+        response_seconds += 3 * min(seconds, _MAX_INTERVAL_SECONDS)
+        return _Interval(
+            seconds,
+            delivered,
+            self._peak.update_maximum(delivered, seconds),
+            capacity,
+            max(self._round_trip_seconds - self._base_seconds - noise_seconds, 0.0),
+            target_seconds,
+            response_seconds,
+            sample.segment_bytes / response_seconds,
         )
-        queue_seconds = max(round_trip - self._base_seconds - noise_seconds, 0.0)
-        is_empty = queue_seconds < target_seconds / 4
-        self._update_drain(queue_seconds > target_seconds, is_empty, seconds, round_trip)
-        # A new rate shows in the samples only after a round trip and an interval.
-        response_seconds = 2 * (self._base_seconds + seconds) + 2 * target_seconds
-        if self._drain_seconds is not None:
-            reduction = min(max(queue_seconds, target_seconds) / response_seconds, 0.5)
-            rate = max((1 - reduction) * delivered, _MIN_SHARE * peak)
-            self._empty_interval_count = 0
-        else:
-            self._empty_interval_count = self._empty_interval_count + 1 if is_empty else 0
-            increase = target_seconds / response_seconds * max(self._empty_interval_count, 1)
-            # A rate that the connections do not use says nothing about the link.
-            basis = min(self.bytes_per_second, 2 * delivered) if is_empty else delivered
-            rate = max(self.bytes_per_second, min(1 + increase, 2) * basis + sample.segment_bytes)
-        min_rate = max(MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes)
-        self.bytes_per_second = max(rate, min_rate)
 
-    def _update_drain(
-        self, exceeds_target: bool, is_empty: bool, seconds: float, round_trip: float
-    ) -> None:
-        if self._drain_seconds is None:
-            if exceeds_target:
-                self._drain_seconds, self._drain_round_trip = 0.0, round_trip
-            return
-        self._drain_seconds += seconds
-        self._drain_round_trip = min(self._drain_round_trip, round_trip)
-        if is_empty:
-            self._drain_seconds = None
-        elif self._drain_seconds > REBASE_SECONDS:
-            self._base_seconds, self._drain_seconds = self._drain_round_trip, None
+    def _update_base(self, interval: _Interval) -> None:
+        if interval.queue_seconds > interval.target_seconds:
+            self._excess_seconds += min(interval.seconds, _MAX_INTERVAL_SECONDS)
+            self._excess_round_trip = min(self._excess_round_trip, self._round_trip_seconds)
+            if self._excess_seconds < 1.5 * _CYCLE_SECONDS:
+                return
+            self._base_seconds = self._excess_round_trip
+        self._excess_seconds, self._excess_round_trip = 0.0, math.inf
+
+    def _compute_rate(self, interval: _Interval, cycle_seconds: float) -> float:
+        may_compete = cycle_seconds < _COMPETITION_SECONDS
+        if may_compete and self._starved_share > _STARVED_SHARE and not self._has_drained:
+            base_seconds = self._base_seconds - self._path_seconds
+            allowed_seconds = max(MAX_COMPETING_DELAY_SECONDS - base_seconds, 0.0)
+            queue_seconds = max(interval.queue_seconds - allowed_seconds, 0.0)
+            interval = interval._replace(queue_seconds=queue_seconds)
+        min_rate = _compute_min_rate(interval)
+        if interval.queue_seconds < interval.target_seconds / 3:
+            rate = self._increase_rate(interval)
+        else:
+            self._empty_interval_count = 0
+            rate = self._correct_rate(interval)
+            if cycle_seconds > _CYCLE_SECONDS - _DRAIN_SECONDS:
+                rate = min(rate, _DRAIN_GAIN * interval.delivered_rate)
+            rate = max(rate, min_rate)
+        if not may_compete:
+            self._has_drained = interval.queue_seconds < interval.target_seconds / 3
+            is_starved = interval.queue_seconds > interval.target_seconds or rate == min_rate
+            weight = min(interval.seconds / _COMPETITION_SECONDS, 0.5)
+            self._starved_share += 1.5 * weight * (is_starved - self._starved_share)
+        return rate
+
+    def _increase_rate(self, interval: _Interval) -> float:
+        """The longer the queue has been empty, the faster the rate rises."""
+        rate, acceleration = self.bytes_per_second, 1.4 ** min(self._empty_interval_count, 30)
+        self._empty_interval_count += 1
+        increase = min(acceleration * interval.target_seconds / interval.response_seconds / 2, 1.0)
+        # A rate that the connections do not use says nothing about the link.
+        increased = (1 + increase) * min(rate, 1.5 * interval.delivered_rate)
+        recovered = min(2 * rate, 0.9 * interval.peak_rate)
+        return max(rate, increased + interval.fairness_rate, recovered)
+
+    def _correct_rate(self, interval: _Interval) -> float:
+        """Return the rate that approaches the target."""
+        excess_seconds = interval.queue_seconds - interval.target_seconds
+        if excess_seconds <= 0 and math.isinf(self.bytes_per_second):
+            return math.inf
+        if interval.delivered_rate < 0.85 * interval.peak_rate:  # Other traffic has arrived.
+            excess_seconds += 2 * interval.target_seconds
+        gain = max(1 - excess_seconds / interval.response_seconds, 0.5)
+        return gain * interval.delivered_rate + interval.fairness_rate
+
+
+def _compute_min_rate(interval: _Interval) -> float:
+    min_rate = _MIN_SHARE * interval.capacity_rate
+    has_become_slower = interval.peak_rate < 0.8 * min_rate
+    return _MIN_SHARE * interval.peak_rate if has_become_slower else min_rate

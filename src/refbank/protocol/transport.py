@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import math
 import secrets
 import socket
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from pathlib import Path
 from typing import Any, Protocol, TypeVar, cast
@@ -187,18 +188,20 @@ class _ChunkPayload(aiohttp.Payload):
     async def write(self, writer: AbstractStreamWriter) -> None:
         self._transport = transport = cast(StreamWriter, writer).transport
         self._socket = transport and transport.get_extra_info("socket")
+        write: Callable[[bytes | memoryview], Awaitable[None]] = writer.write
         if self._link_pacer is not None and (self._size or 0) > _MAX_UNPACED_BYTES:
             self.link_pacing.callback(self._link_pacer.release_socket, self._socket)
-            self.link_pacing.enter_context(self._link_pacer.pace_socket(self._socket))
+            paced = self.link_pacing.enter_context(self._link_pacer.pace_socket(self._socket))
+            write = functools.partial(paced.write_content, writer.write)
         chunks = (
             _track_progress(self._value, self._on_progress) if self._on_progress else self._value
         )
         try:
             if self._pacer is not None and transport is not None:
-                await self._pacer.write_chunks(transport, chunks, writer.write)
+                await self._pacer.write_chunks(transport, chunks, write)
                 return
             for chunk in chunks:
-                await writer.write(chunk)
+                await write(chunk)
         except asyncio.CancelledError:
             self.abort_connection()
             raise

@@ -64,7 +64,6 @@ from refbank.server.api.requests import (
     create_json_response,
     defer_continue,
     get_large_body,
-    is_bulk_response,
     read_body,
     send_response,
 )
@@ -161,6 +160,8 @@ async def _list_members_in_scope(
 def _create_handler(
     node: Node, endpoint: Endpoint, budget: MemoryBudget, turns: RequestTurns | None
 ) -> Handler:
+    link_pacer = None if endpoint.path.endswith("/scores") else node.transport.link_pacer
+
     async def dispatch_request(request: web.Request) -> web.StreamResponse:
         if endpoint.path in PAGE_FILES and node.peers.member.is_scoring_only:
             with contextlib.suppress(RefbankError):
@@ -241,13 +242,7 @@ def _create_handler(
     async def handle_request(request: web.Request) -> web.StreamResponse:
         try:
             response = _close_if_unauthenticated(request, await create_response(request))
-            is_paced = is_bulk_response(response) and not endpoint.path.endswith("/scores")
-            with (
-                node.transport.link_pacer.pace_response(request)
-                if is_paced
-                else contextlib.nullcontext()
-            ):
-                return await send_response(request, response)
+            return await send_response(request, response, link_pacer)
         finally:
             if (reservation := request.get(RESERVATION_KEY)) is not None:
                 reservation.release_bytes()

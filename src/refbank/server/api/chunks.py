@@ -114,13 +114,13 @@ class ChunkApi:
             stack.callback(transport.abort)
             self._thread_counts[node_id] += 1
             stack.callback(self._thread_counts.subtract, [node_id])
-            stack.enter_context(self._node.transport.link_pacer.pace_socket(stream.socket))
+            writer = stack.enter_context(self._node.transport.link_pacer.pace_socket(stream.socket))
 
             def run_sender() -> None:
                 lower_thread_priority()
                 try:
                     with contextlib.suppress(OSError, MissingBlobError):
-                        serve_chunks(stream, *blob)
+                        serve_chunks(stream, writer, *blob)
                 finally:
                     with contextlib.suppress(RuntimeError):  # The loop is closed.
                         loop.call_soon_threadsafe(lambda: resources.close())

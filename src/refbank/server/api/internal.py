@@ -210,14 +210,14 @@ class InternalApi:
         chunks = archive.store.blobs.read_chunks(digest)
         # The receiver rejects a truncated response.
         with (
-            self._node.transport.link_pacer.pace_response(request),
+            self._node.transport.link_pacer.pace_response(request) as writer,
             contextlib.suppress(UnavailableError, OSError),
         ):
             # Stalled writes can occupy every I/O thread.
             while chunk := await self._node.disk.watch_request(
                 asyncio.to_thread(next, chunks, b"")
             ):
-                await response.write(chunk)
+                await writer.write_content(response.write, chunk)
         return response
 
     async def send_small_blobs(self, request: web.Request) -> web.Response:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
@@ -16,8 +17,10 @@ from refbank.errors import InvalidInputError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.frames import estimate_slack_bytes
 from refbank.protocol.limits import MAX_CONTRIBUTION_BYTES, MAX_JSON_BYTES, validate_name
+from refbank.protocol.link_pacing import LinkPacer
 from refbank.protocol.messages import Credential
 from refbank.protocol.npy import encode_array
+from refbank.protocol.paced_writes import PacedWriter
 from refbank.server.api.body_memory import UNCOUNTED_BYTES, Reservation
 from refbank.server.api.pacing import Deadline, SlowTransferError, write_paced
 from refbank.server.api.upload_queue import UploadQueue
@@ -147,8 +150,13 @@ def create_array_response(array: NDArray[Any]) -> web.Response:
     return web.Response(body=b"".join(encode_array(array)), content_type=BINARY_TYPE)
 
 
-async def send_response(request: web.Request, response: web.StreamResponse) -> web.StreamResponse:
-    """Send a large body at the minimum rate or faster, so that its memory is soon free again."""
+async def send_response(
+    request: web.Request, response: web.StreamResponse, link_pacer: LinkPacer | None = None
+) -> web.StreamResponse:
+    """Send a large body at the minimum rate or faster, so that its memory is soon free again.
+
+    With `link_pacer`, a binary one is a bulk transfer. JSON is control traffic, such as a catalog.
+    """
     body = get_large_body(response)
     if body is None:
         return response
@@ -157,18 +165,19 @@ async def send_response(request: web.Request, response: web.StreamResponse) -> w
     if request.transport is not None:  # Otherwise a write waits until megabytes have been sent.
         connection = request.transport.get_extra_info("socket")
         set_optional_option(connection, "TCP_NOTSENT_LOWAT", _MAX_UNSENT_BYTES)
+    pacer = link_pacer if response.content_type == BINARY_TYPE else None
     try:
         await stream.prepare(request)
-        await write_paced(stream.write, [body])
+        with (
+            pacer.pace_response(request)
+            if pacer
+            else contextlib.nullcontext(PacedWriter()) as writer
+        ):
+            await write_paced(functools.partial(writer.write_content, stream.write), [body])
     except (SlowTransferError, ConnectionError):
         if request.transport is not None:
             request.transport.abort()
     return stream
-
-
-def is_bulk_response(response: web.StreamResponse) -> bool:
-    """Large JSON is control traffic, such as a catalog or a heartbeat."""
-    return get_large_body(response) is not None and response.content_type == BINARY_TYPE
 
 
 def get_large_body(response: web.StreamResponse) -> bytes | None:

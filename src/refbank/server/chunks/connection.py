@@ -16,6 +16,7 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from refbank.protocol.paced_writes import PacedWriter
 from refbank.protocol.transport import CONNECT_TIMEOUT_SECONDS
 from refbank.server.chunks.digests import ChunkLayout
 from refbank.server.chunks.schedule import ABSENT, MAX_BATCH_COUNT
@@ -68,7 +69,7 @@ class ChunkSupply:
                 self._send_counts[index] = min(self._send_counts[index] + 1, ABSENT - 1)
 
 
-def serve_chunks(stream: Stream, supply: ChunkSupply, file: BlobFile) -> None:
+def serve_chunks(stream: Stream, writer: PacedWriter, supply: ChunkSupply, file: BlobFile) -> None:
     """Answer the upgrade and then requests, until the connection or a read fails."""
     request, send_counts = memoryview(bytearray(_REQUEST.size)), None
     stream.start_blocking(IDLE_TIMEOUT_SECONDS)
@@ -78,7 +79,7 @@ def serve_chunks(stream: Stream, supply: ChunkSupply, file: BlobFile) -> None:
         may_wait, count, *indices = _REQUEST.unpack(request)
         supply.record_sends(indices := indices[:count])
         for index in indices:
-            stream.send_all(file.read_range(*supply.layout.get_range(index)))
+            writer.write_blocking(stream.send_all, file.read_range(*supply.layout.get_range(index)))
         if not indices:
             send_counts = supply.read_send_counts(send_counts if may_wait else None)
             stream.send_all(send_counts)

@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import functools
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
 from aiohttp import web
@@ -114,17 +115,20 @@ class BlobSender:
             response.headers["Content-Range"] = f"bytes {start}-{stop - 1}/{size}"
         if (transport := request.transport) is None:
             return response
-        with self._link_pacer.pace_response(request):
+        with self._link_pacer.pace_response(request) as paced:
             try:
                 writer = cast(StreamWriter, await response.prepare(request))
-                await self._send_range(writer, archive, digest, download, range(start, stop))
+                write = functools.partial(
+                    paced.write_content, functools.partial(self._write_chunk, writer)
+                )
+                await self._send_range(write, archive, digest, download, range(start, stop))
             except (UnavailableError, OSError):
                 transport.abort()
         return response
 
     async def _send_range(
         self,
-        writer: StreamWriter,
+        write: Callable[[memoryview], Awaitable[None]],
         archive: Archive,
         digest: str,
         download: Download | None,
@@ -143,7 +147,7 @@ class BlobSender:
                 if not content or (download and download.restart_count != restart_count):
                     raise UnavailableError(f"blob {digest} has stopped arriving")
                 for offset in range(0, len(content), _WRITE_BYTES):
-                    await self._write_chunk(writer, memoryview(content)[offset:][:_WRITE_BYTES])
+                    await write(memoryview(content)[offset:][:_WRITE_BYTES])
             remaining = remaining[len(content) :]
             _SENT_BYTES.inc(len(content))
 

@@ -33,7 +33,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Sharing scoring time between credentials](fair-scheduling.md)
 - [How a query reaches every shard](fan-out.md)
 - [The fleet's bottleneck as it moved](fleet-bottlenecks.md)
-- [Where the time goes at full size](time-at-full-size.md)
+- [Where the time goes at full size](time-at-full-size.md), and [after admission and relaying](time-at-full-size-0.7.md)
 - [Keeping control traffic flat](fleet-control-traffic.md)
 - [Thousands of part types](many-part-types.md)
 - [Downloads beside live parts](fleet-downloads.md)

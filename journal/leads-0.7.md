@@ -43,8 +43,3 @@ Independent testers read these in the code, or saw them once. Nobody has reprodu
 - A station service that starts before its lost part type is created never opens it, and so never presents its copies.
 - `orphans restore` bypasses the wait for copies in a part type without versions.
 - A lasting error in `apply_union` leaves the awaited nodes unset, and the waiver is then refused for all part types.
-
-## An intermittent campaign
-
-`TestConnectionRegressions` failed in one of four full runs. During `block_replica_connections`, an upload got "no quorum" for
-30 s, and another took 125 s to publish. The suite's first minutes saturate the machine, but the cause is not established.

@@ -84,6 +84,23 @@ async def test_waiting_for_a_publication_raises_the_floor():
     assert await calls.get_floor("p", "stable") == (5, "five")
 
 
+@pytest.mark.parametrize("event", ["published", "retracted"])
+async def test_a_wait_outlasts_an_outage_that_begins_after_its_version(event):
+    async def get_manifest(part_type, version, timeout_seconds=30):
+        if timeout_seconds < 60:
+            raise UnavailableError("no quorum")
+        return SimpleNamespace(digest="seven")
+
+    calls = LedgerCalls(Mock(), None)
+    calls._request_ledger = AsyncMock(return_value=SimpleNamespace(get_event_version=lambda _: 7))
+    calls.get_manifest, calls.get_channel = get_manifest, AsyncMock()
+    if event == "published":
+        receipt = SimpleNamespace(part_type="p", contribution_id="c")
+        assert await calls.wait_until_published(receipt, 900) == 7
+    else:
+        assert await calls.wait_until_retracted("p", "c", 900) == 7
+
+
 def create_overtaken_answer(scorer, version):
     def answer_late():
         scorer.raise_floor(version + 1, str(version + 1))

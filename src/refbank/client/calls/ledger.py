@@ -224,9 +224,9 @@ class LedgerCalls(ChannelCalls):
             f"timeout_seconds={timeout_seconds:g}"
         )
 
-    async def _adopt_version(self, part_type: str, version: int) -> int:
+    async def _adopt_version(self, part_type: str, version: int, timeout_seconds: float) -> int:
         """The floor of `stable` rises only as far as that channel has."""
-        manifest = await self.get_manifest(part_type, version)
+        manifest = await self.get_manifest(part_type, version, timeout_seconds=timeout_seconds)
         await self.raise_floor(part_type, version, manifest.digest)
         with contextlib.suppress(UnavailableError):
             await self.get_channel(part_type, timeout_seconds=_CHANNEL_TIMEOUT_SECONDS)
@@ -236,10 +236,12 @@ class LedgerCalls(ChannelCalls):
         self, receipt: Receipt, timeout_seconds: float = PUBLICATION_TIMEOUT_SECONDS
     ) -> int:
         """Return the first version that lists the contribution. It is scoreable."""
+        deadline = time.monotonic() + timeout_seconds
         version = await self._wait_for_version(
             receipt.part_type, receipt.contribution_id, "published", timeout_seconds
         )
-        return await self._adopt_version(receipt.part_type, version)
+        remaining_seconds = max(deadline - time.monotonic(), min(timeout_seconds, TIMEOUT))
+        return await self._adopt_version(receipt.part_type, version, remaining_seconds)
 
     async def retract_contribution(
         self,
@@ -299,7 +301,7 @@ class LedgerCalls(ChannelCalls):
                     on_progress(len(versions), len(ids))
 
         await gather_or_cancel(wait_for_remaining() for _ in ids[:CONCURRENT_RETRACTION_COUNT])
-        return await self._adopt_version(part_type, max(versions))
+        return await self._adopt_version(part_type, max(versions), timeout_seconds)
 
     async def list_contributions(
         self,

@@ -67,6 +67,7 @@ class DemandWriter:
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self._request_report = request_report  # with a timeout in seconds
         self._core_filter = DemandFilter(1.3, _MIN_DEMAND_CHANGE_CORES)
+        self._surge_filter = DemandFilter(1.15, _MIN_DEMAND_CHANGE_CORES / 2)  # corrects an onset
         self._rate_filter = DemandFilter(1.1, _MIN_RATE_CHANGE)
         self._link_limits: dict[Key, LinkLimit] = {}  # newer than the catalog's
         self._round_ended_at = self._surge_handled_at = time.monotonic()
@@ -149,7 +150,7 @@ class DemandWriter:
             if limit := update_link_limit(self._get_link_limit((name, pool)), replica_loads, count):
                 limits[name, pool] = self._link_limits[name, pool] = limit
         cores, rates = self._estimate_demands(loads, names)
-        rises = self._core_filter.list_rises(self._catalog.demands, cores)
+        rises = self._surge_filter.list_rises(self._catalog.demands, cores)
         await self._write_changes(
             rises,
             self._rate_filter.list_rises(self._catalog.rates, rates),

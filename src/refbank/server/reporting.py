@@ -48,7 +48,7 @@ from refbank.server.scoring.demands import (
     estimate_demand,
     update_link_limit,
 )
-from refbank.server.scoring.offered_load import OfferedLoad
+from refbank.server.scoring.offered_load import MAX_WINDOW_SECONDS, OfferedLoad
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.statistics import ScoringLoad
 from refbank.server.station_reports import StationReports
@@ -56,7 +56,7 @@ from refbank.storage.metadata import Record
 
 _REPORT_TIMEOUT_SECONDS, _QUORUM_TIMEOUT_SECONDS = 2.0, 4.0
 _UNPUBLISHED_TIMEOUT_SECONDS = 8.0  # Prometheus waits 10 s for a scrape.
-_OFFER_WINDOW_SECONDS, _SURGE_WINDOW_SECONDS = 1.0, 0.5
+_ONSET_WINDOW_SECONDS, _SURGE_WINDOW_SECONDS = 1.0, 0.5
 _EMPTY_TAIL = Tail()
 _UNPUBLISHED_KEYS = keys.EPOCH, keys.TAILS, keys.HELD_UPLOADS, keys.ORPHAN_MARKERS, keys.BACKUP
 
@@ -134,13 +134,20 @@ class Reporter:
         if is_added:
             self._peers.own_state_changed.notify()
 
+    def _summarize_offered_loads(self) -> dict[str, OfferedLoad]:
+        """A short window is noisy, but the longer one would dilute the start of a surge."""
+        now, summarize_loads = time.monotonic(), self._scoring.offered_loads.summarize_loads
+        loads = summarize_loads(now, MAX_WINDOW_SECONDS)
+        if names := self._surges.list_recent_names(now, MAX_WINDOW_SECONDS):
+            latest = summarize_loads(now, _ONSET_WINDOW_SECONDS)
+            loads |= {name: latest[name] for name in names if name in latest}
+        return loads
+
     def _create_load_report(self) -> NodeReport:
         scoring = self._scoring
         report = NodeReport(
             loads=scoring.statistics.summarize_loads(),
-            offered_loads=scoring.offered_loads.summarize_loads(
-                time.monotonic(), _OFFER_WINDOW_SECONDS
-            ),
+            offered_loads=self._summarize_offered_loads(),
             link_bytes_per_second=scoring.get_link_bytes_per_second(),
         )
         states = filter(None, map(self._peers.get_state, self._catalog.list_voters()))

@@ -19,6 +19,7 @@ Key = tuple[str, str]  # a part type's name and a pool
 DECAY_SECONDS = 600.0  # replicas outlast a break between shifts
 _MAX_OFFERED_RATIO = 32  # to the admitted parts, since clients report the parts that they dropped
 _MAX_VALUE = 1e6  # A scoring-only node may report anything, and JSON has no infinity.
+_MIN_LINK_RATE, _MAX_LINK_RATE = 1e3, 1e12  # bytes per second
 _SURGE_RATIO, _SURGE_MARGIN = 1.5, 30.0  # to the recorded parts per second, and in addition
 _MIN_SURGE_SECONDS = 1.0  # Cameras that trigger together are no surge.
 _SURGE_EXPIRY_SECONDS = 2.0
@@ -50,12 +51,16 @@ class SurgeDetector:
         names = [n for n, (first, last) in intervals.items() if last - first >= _MIN_SURGE_SECONDS]
         return tuple(sorted(names[:_MAX_SURGE_COUNT]))
 
+    def list_recent_names(self, now: float, seconds: float) -> list[str]:
+        """Return the part types whose surge has begun in the last `seconds`."""
+        return [name for name, (first, _) in self._intervals.items() if now - first < seconds]
+
 
 class ReplicaLoad(NamedTuple):
     """What one node reports of one part type."""
 
     served: ScoringLoad | None  # in the last 10 s
-    offered: OfferedLoad | None  # in the last second; a node of release 0.6.0 reports none
+    offered: OfferedLoad | None  # in the last 1 to 3 s; a node of release 0.6.0 reports none
     link_bytes_per_second: float | None  # of the node, when its link was last saturated
     node_core_count: int
 
@@ -74,15 +79,18 @@ def update_link_limit(
         for load in loads
         if load.link_bytes_per_second and load.offered and load.offered.refused_parts_per_second
     ]
-    total = min(sum(load.admitted_bytes_per_second for load in offered), _MAX_VALUE**2)
+    total = sum(load.admitted_bytes_per_second for load in offered)
     if not link_rates or total >= sum(load.offered_bytes_per_second for load in offered):
         return limit
     # One node's slow link says nothing of the others.
     rate = max(*link_rates, *(load.admitted_bytes_per_second for load in offered))
-    if limit is None or replica_count <= limit.replica_count:
-        return LinkLimit(rate, limit.replica_count if limit else replica_count, total)
-    total = max(total, limit.total_bytes_per_second, 1.0)
-    rate = max(rate, limit.bytes_per_second * max(limit.total_bytes_per_second / total, 0.25))
+    if not _MIN_LINK_RATE <= rate <= _MAX_LINK_RATE:
+        return limit
+    total = max(total, rate, limit.total_bytes_per_second if limit else 0.0)
+    if limit is None:
+        return LinkLimit(rate, replica_count, total)
+    if replica_count > limit.replica_count:
+        rate = max(rate, limit.bytes_per_second * limit.total_bytes_per_second / total)
     return LinkLimit(rate, limit.replica_count, total)
 
 

@@ -9,13 +9,14 @@ name each side's version of this protocol in `FRAME_VERSION_HEADER`.
 
 From `GRANT_FRAME_VERSION`, a large body needs a `Credit` or a grant. A caller without a credit
 *announces* the request by sending its header alone, and the reply grants or refuses the body.
+While a request waits or is in transit on a busy link, the node sends bare prefixes as *keepalives*.
 """
 
 from __future__ import annotations
 
 import asyncio
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -32,6 +33,7 @@ MAX_FRAME_HEADER_BYTES = 2**16
 MAX_FRAME_BODY_BYTES = 2**28 + 2**23  # the largest score request as float32, with its bounds
 _PREFIX = struct.Struct("<II")
 _CANCELLATION_SIZES = (2**32 - 1, 0)
+BARE_PREFIX = _PREFIX.pack(*_CANCELLATION_SIZES)
 _DISCARDED = memoryview(bytearray(2**18))
 
 
@@ -131,6 +133,7 @@ class FrameStream(asyncio.BufferedProtocol):
     def __init__(self, transport: asyncio.Transport) -> None:
         self.transport, self._previous = transport, transport.get_protocol()
         self._parser = FrameParser()
+        self.record_keepalive: Callable[[], None] = lambda: None
         self._waiter: asyncio.Future[Frame] | None = None
         self._is_writable = asyncio.Event()
         self._is_writable.set()
@@ -145,7 +148,7 @@ class FrameStream(asyncio.BufferedProtocol):
         self._write_chunks(encode_frame(header, body))
 
     def write_cancellation(self) -> None:
-        self._write_chunks([_PREFIX.pack(*_CANCELLATION_SIZES)])
+        self._write_chunks([BARE_PREFIX])
 
     async def write_chunk(self, chunk: memoryview) -> None:
         """Write a piece of an encoded frame, once the peer has read the earlier ones."""
@@ -165,7 +168,9 @@ class FrameStream(asyncio.BufferedProtocol):
         except OSError:
             self.transport.abort()
             return
-        if self._waiter is None or self._waiter.done() or frame is CANCELLATION:
+        if frame is CANCELLATION:
+            self.record_keepalive()
+        elif self._waiter is None or self._waiter.done():
             self.transport.abort()  # The peer sent out of turn.
         elif frame is not None:
             self._waiter.set_result(frame)

@@ -59,6 +59,7 @@ class NodeState:
     retry_at: float = math.inf
     awaited_since: float = math.inf  # the start of the oldest probe since the last answer
     answered_at: float = -math.inf  # also with a refusal
+    keepalive_at: float = -math.inf
     utilization: float = 0.0
     measured_at: float = -math.inf
     slowdown: float = 1.0  # the recent peak of an answer's latency over the usual one
@@ -67,6 +68,8 @@ class NodeState:
     is_connected: dict[Channel, bool] = field(default_factory=dict)  # False during the handshake
 
     def get_status(self, now: float) -> Status:
+        if now < self.keepalive_at + PROBE_INTERVAL_SECONDS:  # Only a new connection has failed.
+            return min(self.failure, Status.SUSPECT)
         return Status.DOWN if now - self.awaited_since > SILENCE_TIMEOUT_SECONDS else self.failure
 
     def record_failure(self, status: Status, now: float) -> None:
@@ -118,6 +121,16 @@ class NodeHealth:
         self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
         self.answered_at = -math.inf  # of any node
         self._deferred_at = -math.inf  # when a node last named a time to retry
+        transport.record_keepalive = self._record_keepalive
+
+    def _record_keepalive(self, url: str) -> None:
+        """It replaces a probe, which would need a second connection over a busy link."""
+        node = self._nodes[url]
+        node.keepalive_at = node.answered_at = self.answered_at = time.monotonic()
+        node.awaited_since = math.inf
+
+    def has_keepalive(self, url: str) -> bool:
+        return time.monotonic() < self._nodes[url].keepalive_at + PROBE_INTERVAL_SECONDS
 
     async def close(self) -> None:
         await cancel_tasks([*self._probes.values(), *self._overtaken_probes])
@@ -343,7 +356,12 @@ class NodeHealth:
         started_at = time.monotonic()
         while True:
             await self.handshakes.wait_for_cooldown()
-            if await self._is_silent(url, channel, timeout_seconds):
+            if channel == "frames" and self.has_keepalive(url):
+                await asyncio.sleep(PROBE_INTERVAL_SECONDS / 3)
+                continue
+            if await self._is_silent(url, channel, timeout_seconds) and not (
+                channel == "frames" and self.has_keepalive(url)
+            ):
                 return
             seconds = PROBE_INTERVAL_SECONDS + time.monotonic() - started_at
             await asyncio.sleep(min(seconds, CONNECT_TIMEOUT_SECONDS))
@@ -353,6 +371,8 @@ class NodeHealth:
 
     async def wait_for_answer(self, urls: Collection[str], since: float, seconds: float) -> bool:
         """Probe `urls`. Return whether any node answers anything within `seconds` of `since`."""
+        if any(map(self.has_keepalive, urls)):
+            return True
         connecting_urls = set(filter(self._is_awaiting_handshake, urls))
         pending = {
             self.start_probe(url, "frames" if self.is_connected(url, "frames") else "http")

@@ -30,6 +30,7 @@ from refbank.protocol.frames import (
     parse_frame_version,
 )
 from refbank.protocol.handshakes import Handshakes
+from refbank.protocol.link_pacing import read_tcp_info
 from refbank.protocol.upload_pacing import UploadPacer
 from refbank.system.sockets import discard_unsent_bytes
 
@@ -37,6 +38,8 @@ IDLE_SECONDS = 60.0
 _MAX_HANDSHAKE_COUNT = 2  # at a time
 OPEN_TIMEOUT_SECONDS = 15.0  # A node then closes a connection that has not authenticated.
 _ABANDONED_REPLY_SECONDS = 2.0
+# If more of an abandoned body is unsent after this time, a handshake costs the link less.
+_ABANDONED_BODY_SECONDS, _MAX_ABANDONED_BYTES = 0.05, 2**16
 _PERMISSIONS_DECODER = msgspec.json.Decoder(ReplyPermissions)
 
 
@@ -83,6 +86,15 @@ class PooledStream:
             discard_unsent_bytes(connection)
         self.frames.transport.abort()
         self.upgrade.close()
+
+
+def _stop_unsent_body(stream: PooledStream, reply: asyncio.Future[Any]) -> None:
+    transport = stream.frames.transport
+    if not (reply.done() or transport.is_closing()):
+        info = read_tcp_info(transport.get_extra_info("socket"))
+        unsent_bytes = transport.get_write_buffer_size() + (info.unsent_bytes if info else 0)
+        if unsent_bytes > _MAX_ABANDONED_BYTES:
+            reply.cancel()
 
 
 class StreamPool:
@@ -134,7 +146,10 @@ class StreamPool:
         except BaseException:
             with contextlib.suppress(ConnectionError):
                 frames.write_cancellation()  # It also returns a grant.
-            asyncio.get_running_loop().call_later(_ABANDONED_REPLY_SECONDS, reply.cancel)
+            loop = asyncio.get_running_loop()
+            loop.call_later(_ABANDONED_REPLY_SECONDS, reply.cancel)
+            if body:
+                loop.call_later(_ABANDONED_BODY_SECONDS, _stop_unsent_body, stream, reply)
             reply.add_done_callback(self._finish_abandoned_exchange)
             raise
         del self._exchanges[reply]

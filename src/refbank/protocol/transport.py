@@ -55,6 +55,7 @@ Query = Mapping[str, str | int | float | None]
 Authenticator = Callable[[str], Mapping[str, str]]  # returns the headers for a node's URL
 
 RETRY_HEADER = "Refbank-Retry-Seconds"  # Unlike Retry-After, only a measured time has it.
+SHEDDING_HEADER = "Refbank-Shedding"  # see OverloadedError
 CONNECT_TIMEOUT_SECONDS = 3.0
 _KEEPALIVE_OPTIONS = {
     "TCP_KEEPIDLE": 4,
@@ -252,6 +253,7 @@ async def _raise_for_status(url: str, response: aiohttp.ClientResponse) -> None:
         raise NodeUnreachableError(f"{url} answered HTTP {response.status}") from None
     refusal = create_error(error)
     if isinstance(refusal, errors.OverloadedError):
+        refusal.is_shedding = SHEDDING_HEADER in response.headers
         with contextlib.suppress(KeyError, ValueError):
             refusal.retry_seconds = float(response.headers[RETRY_HEADER])
     raise refusal
@@ -301,6 +303,7 @@ class Transport:
         self._session: aiohttp.ClientSession | None = None
         self.pacer, self.handshakes = UploadPacer(), Handshakes()
         self.link_pacer = LinkPacer()  # A node also paces its responses with it.
+        self.record_keepalive: Callable[[str], None] = lambda url: None
         self.sender_id = secrets.token_hex(8)
         # By cluster ID and URL: a stream stays with the cluster that accepted its upgrade.
         self._stream_pools: dict[tuple[str | None, str], StreamPool] = {}
@@ -475,6 +478,7 @@ class Transport:
             raise
         stream = PooledStream(FrameStream(connection.transport), response)
         stream.read_upgrade_headers()
+        stream.frames.record_keepalive = lambda: self.record_keepalive(url)
         return stream
 
     async def exchange_frames(

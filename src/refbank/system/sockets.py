@@ -2,6 +2,7 @@
 
 import contextlib
 import ipaddress
+import math
 import socket
 import struct
 import sys
@@ -9,6 +10,7 @@ from typing import Any
 
 # Python omits a constant that the headers of its build machine lacked, as conda-forge's does.
 _LINUX_OPTIONS = {"SO_MAX_PACING_RATE": 47, "TCP_NOTSENT_LOWAT": 25, "TCP_USER_TIMEOUT": 18}
+_UNORDERED = struct.Struct("=20xI200xI")  # tcpi_rcv_mss and, since Linux 5.4, tcpi_rcv_ooopack
 
 
 def is_loopback_host(host: str) -> bool:
@@ -41,6 +43,15 @@ def count_unread_bytes(descriptor: int) -> int:
 
     with contextlib.suppress(OSError):
         return int(struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0])
+    return 0
+
+
+def count_unordered_bytes(connection: Any) -> int:
+    """Return about how many bytes have ever arrived behind a lost packet, or 0 if it is unknown."""
+    if sys.platform == "linux":
+        with contextlib.suppress(AttributeError, OSError, ValueError, struct.error):
+            content = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _UNORDERED.size)
+            return math.prod(_UNORDERED.unpack(content))
     return 0
 
 

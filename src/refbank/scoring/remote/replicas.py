@@ -25,6 +25,9 @@ _MIN_PROBED_SECONDS = 0.02  # on a node; faster requests gain too little from a 
 _MIN_USUAL_SECONDS = 0.01  # Below it, no replica counts as slow.
 _SECOND_REPLY_SECONDS = 0.003  # waited at least, unless the first probed node is idle
 _OVERLOAD_SECONDS = 5.0  # after a refused body, patches go only to a node whose probe shows room
+# A node that sends keepalives is only busy. Within this time, few of its parts are hedged, since
+# second copies would fill the other links too.
+_BUSY_NODE_SECONDS, _HEDGE_TOKENS_PER_ANSWER, _MAX_HEDGE_TOKENS = 1.0, 0.05, 3.0
 _REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
 _PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
 
@@ -82,6 +85,7 @@ class Replicas:
         self._estimates = {priority: LatencyEstimate() for priority in _MIN_HEDGE_SECONDS}
         # A node refuses each caller and priority separately. An entry ends with its overload.
         self._overloaded_until: dict[tuple[Priority, Credential | None], float] = {}
+        self._contended_until, self._hedge_tokens = 0.0, 0.0  # Two replicas are probed until then.
         self._refusing_until: dict[str, float] = {}  # by URL
 
     async def connect_to_replicas(self) -> None:
@@ -178,6 +182,20 @@ class Replicas:
                         raise OverloadedError(str(outcome), is_shedding=outcome.is_shedding)
         return min(backlogs.items(), key=lambda item: item[1]) if backlogs else (None, 0.0)
 
+    async def _delay_hedge(self, running_urls: set[str], requested_at: float) -> None:
+        while any(map(self._health.has_keepalive, running_urls)):
+            if self._hedge_tokens >= 1:
+                self._hedge_tokens -= 1
+                return
+            if time.monotonic() > requested_at + _BUSY_NODE_SECONDS:
+                return
+            await asyncio.sleep(_MIN_HEDGE_SECONDS["live"] / 2)
+
+    def _record_utilization(self, url: str, utilization: float) -> None:
+        self._health.record_utilization(url, utilization)
+        if utilization >= 1:
+            self._contended_until = time.monotonic() + _OVERLOAD_SECONDS
+
     async def send_request(
         self,
         request: ShardRequest,
@@ -212,7 +230,7 @@ class Replicas:
         encode_probe = functools.partial(
             dataclasses.replace(options, deadline=None).encode_extension, request.part_type
         )
-        if is_overloaded or estimate.probe_gain_seconds > 0:
+        if is_overloaded or estimate.probe_gain_seconds > 0 or requested_at < self._contended_until:
             healthy_urls = [
                 url
                 for url in urls[:2]
@@ -238,6 +256,7 @@ class Replicas:
             attempt_options = options
             try:
                 if attempt_count > 1:
+                    await self._delay_hedge(running_urls, requested_at)
                     is_hedge = not all(map(health.is_down, running_urls))
                     attempt_options = dataclasses.replace(
                         options, offered_count=0, is_hedge=is_hedge
@@ -254,8 +273,8 @@ class Replicas:
                 result, reply = await send_to_url(url, attempt_options)
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):  # Its reply tells if a refresh would help.
-                    if options.priority == "live":
-                        health.record_utilization(url, 1.0)
+                    if options.priority == "live" and error.was_announced:
+                        self._record_utilization(url, 1.0)
                 else:
                     refusing_urls.add(url)
                     self._refusing_until[url] = time.monotonic() + _REFUSAL_SECONDS
@@ -263,7 +282,10 @@ class Replicas:
                 raise
             finally:
                 running_urls.discard(url)
-            health.record_utilization(url, reply.utilization)
+            self._record_utilization(url, reply.utilization)
+            self._hedge_tokens = min(
+                self._hedge_tokens + _HEDGE_TOKENS_PER_ANSWER, _MAX_HEDGE_TOKENS
+            )
             seconds = time.monotonic() - started_at
             estimate.record_answer(seconds, reply.seconds, part_count)
             if (exchanges := TRACED_EXCHANGES.get()) is not None:

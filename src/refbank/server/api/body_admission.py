@@ -6,7 +6,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
-from typing import cast
+from typing import Any, cast
 
 from aiohttp import web
 
@@ -22,6 +22,7 @@ from refbank.server.api.score_requests import create_options
 from refbank.server.scoring.grants import Grants
 from refbank.server.scoring.service import ScoringService
 from refbank.server.scoring.tickets import Sender, Ticket
+from refbank.system.sockets import count_unordered_bytes
 
 _INITIAL_BODY_BYTES = 2**20  # assumed for a connection until it has sent a live part
 _CREDIT_RENEWAL_SECONDS = 1.0  # before its end
@@ -45,11 +46,30 @@ class BodyAdmission:
     """The credit and the one open ticket of a connection. One thread at a time may use it."""
 
     def __init__(
-        self, grants: Grants, sender: Sender, count_received_bytes: Callable[[], int]
+        self,
+        grants: Grants,
+        sender: Sender,
+        connection: Any,
+        count_ordered_bytes: Callable[[], int],
     ) -> None:
-        self._grants, self.sender, self._count_received_bytes = grants, sender, count_received_bytes
+        """`count_ordered_bytes` is for the current body. Any thread may call it."""
+        self._grants, self.sender = grants, sender
+        self._connection, self._count_ordered_bytes = connection, count_ordered_bytes
+        self._unordered_bytes = 0
+        self.send_keepalive: Callable[[], None] | None = None  # as in Ticket
         self._ticket: Ticket | None = None
         self._max_live_bytes, self._credit_bytes, self._credit_expires_at = 0, 0, -math.inf
+
+    def _count_received_bytes(self, previous_bytes: int | None) -> int:
+        """Also count those behind a lost packet. The link's rate would otherwise seem to jump."""
+        earlier_bytes, self._unordered_bytes = (
+            self._unordered_bytes,
+            count_unordered_bytes(self._connection),
+        )
+        if previous_bytes is None:
+            return self._count_ordered_bytes()
+        new_bytes = max(self._unordered_bytes - earlier_bytes, 0)
+        return max(self._count_ordered_bytes(), previous_bytes + new_bytes)
 
     def renew_credit(self) -> Credit | None:
         """Return None if the last one still holds, or if there is none."""
@@ -80,9 +100,9 @@ class BodyAdmission:
             deadline=math.inf if options.deadline is None else options.deadline,
         )
 
-    def estimate_wait(self, ticket: Ticket) -> float:
+    def estimate_backlog(self, ticket: Ticket) -> float:
         with self._grants as queue:
-            return queue.estimate_wait(ticket)
+            return queue.estimate_backlog(ticket)
 
     def reserve_turn(self, ticket: Ticket) -> None:
         """For a caller that cannot wait: raise OverloadedError unless `ticket` could wait."""
@@ -92,6 +112,7 @@ class BodyAdmission:
     def request_grant(self, ticket: Ticket, *, may_wait: bool) -> bool:
         """See `GrantQueue.request_grant`."""
         self._ticket, self._credit_expires_at = ticket, -math.inf
+        ticket.send_keepalive = self.send_keepalive
         with self._grants as queue:
             queue.revoke_credit(self)
             return queue.request_grant(ticket, may_wait=may_wait, now=time.monotonic())
@@ -107,6 +128,7 @@ class BodyAdmission:
             byte_count=byte_count,
             count_received_bytes=self._count_received_bytes,
             is_background=is_background,
+            send_keepalive=self.send_keepalive,
         )
         with self._grants as queue:
             queue.revoke_credit(self)
@@ -158,7 +180,8 @@ async def read_admitted_body(
     if byte_count <= MAX_UNANNOUNCED_BYTES:
         return await read_body(request, MAX_SCORE_BYTES)
     sender, content = find_sender(scoring.grants, request), request.content
-    admission = BodyAdmission(scoring.grants, sender, lambda: content.total_bytes)
+    connection = request.transport and request.transport.get_extra_info("socket")
+    admission = BodyAdmission(scoring.grants, sender, connection, lambda: content.total_bytes)
     is_complete = False
     try:
         try:

@@ -13,7 +13,7 @@ from refbank.errors import (
     UnavailableError,
 )
 from refbank.protocol.messages import ErrorResponse
-from refbank.protocol.transport import RETRY_HEADER
+from refbank.protocol.transport import RETRY_HEADER, SHEDDING_HEADER
 from refbank.server.api.requests import create_json_response
 
 
@@ -27,4 +27,6 @@ def create_error_response(error: RefbankError) -> web.Response:
         response.headers[RETRY_HEADER] = f"{error.retry_seconds:g}"
     elif isinstance(error, UnavailableError):
         response.headers["Retry-After"] = "1"
+    if isinstance(error, OverloadedError) and error.is_shedding:
+        response.headers[SHEDDING_HEADER] = "1"
     return response

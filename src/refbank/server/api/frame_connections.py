@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 
 from refbank.errors import OverloadedError, RefbankError
 from refbank.protocol.frames import (
+    BARE_PREFIX,
     CANCELLATION,
     MAX_UNANNOUNCED_BYTES,
     Frame,
@@ -118,6 +119,14 @@ class FrameConnection:
             self._send_output()
         except OSError:
             self.close()
+
+    def send_keepalive(self) -> None:
+        if not (self._is_closed or self._has_reader or self._stream.unsent_bytes):
+            self._stream.add_output(BARE_PREFIX)
+            try:
+                self._stream.send_output()
+            except OSError:
+                self.close()
 
     def _send_output(self) -> None:
         unsent_bytes = self._stream.unsent_bytes

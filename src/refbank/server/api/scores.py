@@ -16,6 +16,7 @@ from refbank.protocol.limits import MAX_SCORE_BYTES
 from refbank.protocol.npy import decode_array
 from refbank.protocol.scores import WITH_MARKS_HEADER, ScoreQuery, convert_excluded_ids
 from refbank.server.api.body_admission import read_admitted_body
+from refbank.server.api.error_responses import create_error_response
 from refbank.server.api.forwarding import FORWARDED_HEADER, forward_request
 from refbank.server.api.pacing import Deadline
 from refbank.server.api.requests import (
@@ -62,7 +63,12 @@ class ScoreApi:
         if is_verdict and self._node.catalog.awaits_copies(part_type.name):
             raise UnavailableError(describe_copy_wait(part_type.name))
         extension = Extension.decode_headers(request.headers)
-        body = await read_admitted_body(self._scoring, request, part_type, extension)
+        try:
+            body = await read_admitted_body(self._scoring, request, part_type, extension)
+        except OverloadedError as error:
+            response = create_error_response(error)
+            response.force_close()  # The rest of the body is not read.
+            return response
         array_end = max(len(body) - suffix_bytes, 0)
         array = decode_array(body[:array_end])
         patches = await convert_patches(array, part_type.dimension, request[RESERVATION_KEY])

@@ -151,7 +151,12 @@ class _Session(FrameConnection):
         super().__init__(stream, dispatcher, node.scoring.workers, reservation, on_close)
         self._node, self._credential, self._loop = node, credential, asyncio.get_running_loop()
         self._uses_grants = uses_grants
-        self._admission = BodyAdmission(node.scoring.grants, sender, self.count_received_bytes)
+        self._admission = BodyAdmission(
+            node.scoring.grants, sender, stream.socket, self.count_received_bytes
+        )
+        if uses_grants:
+            send_keepalive = functools.partial(dispatcher.call_soon, self.send_keepalive)
+            self._admission.send_keepalive = send_keepalive
         # Of the open request:
         self._pending: SearchJob | Future[object] | _Announcement | None = None
         self._started_at, self._part_type_name = 0.0, ""
@@ -192,7 +197,7 @@ class _Session(FrameConnection):
                 self._admission.reserve_turn(ticket)
         except OverloadedError as error:
             is_full, is_shedding = True, error.is_shedding
-        seconds = reply.backlog_seconds + self._admission.estimate_wait(ticket)
+        seconds = reply.backlog_seconds + self._admission.estimate_backlog(ticket)
         reply = ProbeReply(
             backlog_seconds=seconds,
             is_full=is_full,

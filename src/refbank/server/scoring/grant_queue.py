@@ -16,9 +16,11 @@ from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateM
 from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
 
 TICK_SECONDS = 0.02
+_FIRST_KEEPALIVE_SECONDS, _KEEPALIVE_SECONDS = 0.04, 0.15
 _POLL_SECONDS = 0.05  # between two readings of the transfers' progress, while nobody waits
-_STALL_SECONDS, _MIN_PROGRESS_BYTES = 0.25, 2**12
+_STALL_SECONDS, _FULL_STALL_FACTOR, _MIN_PROGRESS_BYTES = 0.25, 4, 2**12
 _SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bottleneck
+_MAX_SLOW_SHARE = 1 / 3  # of a saturated link, up to which the slow senders' window grows
 _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
 _ARRIVAL_SECONDS = 0.05  # after its grant, a body counts in the workers' backlog
 
@@ -34,26 +36,26 @@ _CREDIT_BUDGET_SECONDS, _MIN_CREDIT_COUNT = 1.0, 4
 # The second applies once half of that budget is taken, so that idle callers do not keep it all.
 _CREDIT_SECONDS, _SHORT_CREDIT_SECONDS = 60.0, 2.0
 _REFUSAL_SECONDS = 1.0  # without new credits
-# A credit saves a round trip, and a distant sender's rate understates the link's. So its credit
-# counts less, down to a limit.
-_NEAR_SECONDS, _MAX_CREDIT_DISCOUNT = 0.002, 16.0
+# A distant sender gains most from a credit, and its rate understates the link's. So it gets one
+# beyond the budget while there are few, unless the link has recently been saturated.
+_DISTANT_SECONDS, _MAX_DISTANT_COUNT = 0.005, 16
+_CHALLENGE_SECONDS = 1.0  # between two challengers whose rates were unknown, for each live body
 
 
 class _Credit(NamedTuple):
-    weighted_bytes: float
+    sender: Sender
+    byte_count: int
     expires_at: float
 
 
 class _Lane:
     """Bodies that wait for each other. A slow sender or a background call blocks no other lane."""
 
-    def __init__(self, link_meter: RateMeter) -> None:
+    def __init__(self, link_meter: RateMeter | None) -> None:
         self.window, self.waiting = LinkWindow(link_meter), TicketQueue()
         self.transfers: set[Ticket] = set()
         self.transfer_bytes = 0  # their full sizes
         self.waiting_since, self.refused_at, self.refused_share = math.inf, -math.inf, 0.0
-        # By whether their sender's rate is known. They have passed the window.
-        self.challengers: dict[bool, Ticket] = {}
 
     def count_blocking_bytes(self, byte_count: float, now: float) -> float:
         """Return the bytes that would share the link with a new body, or 0 if it has room."""
@@ -79,13 +81,13 @@ class GrantQueue:
     def __init__(self, has_search_room: Callable[[int, int], bool]) -> None:
         """`has_search_room` gets the numbers of live parts just begun, and of all in transit."""
         self._has_search_room, self._meter = has_search_room, RateMeter()
-        self._live, self._slow, self._background = self._all_lanes = [
-            _Lane(self._meter) for _ in range(3)
-        ]
+        self._all_lanes = _Lane(self._meter), _Lane(None), _Lane(self._meter)
+        self._live, self._slow, self._background = self._all_lanes
         self._lanes: dict[Ticket, _Lane] = {}  # of those that wait or are in transit
-        self._polled_at = -math.inf
+        self._polled_at = self._challenged_at = -math.inf
+        self._challenger: Ticket | None = None  # the last one whose sender's rate was known
         self._credits: dict[Hashable, _Credit] = {}  # by connection
-        self._credit_bytes, self._credits_checked_at = 0.0, -math.inf
+        self._credit_bytes, self._credits_checked_at = 0, -math.inf
         self.needs_ticks = False
 
     def get_link_rate(self) -> float | None:
@@ -107,27 +109,34 @@ class GrantQueue:
     def issue_credit(self, holder: Hashable, sender: Sender, byte_count: int, now: float) -> float:
         """Return for how many seconds `holder` may send one body without a grant, or 0."""
         self.revoke_credit(holder)
-        if self.is_contended(sender, now):
+        if self.is_contended(sender, now) or self._live.waiting.count:
             return 0.0
         if now > self._credits_checked_at + TARGET_SECONDS + 1e-5 * len(self._credits):
-            self._credits = {k: v for k, v in self._credits.items() if v.expires_at > now}
-            self._credit_bytes = sum(credit.weighted_bytes for credit in self._credits.values())
+            for other in [k for k, credit in self._credits.items() if credit.expires_at < now]:
+                self.revoke_credit(other)
             self._credits_checked_at = now
-        discount = min(max(sender.round_trip_seconds / _NEAR_SECONDS, 1.0), _MAX_CREDIT_DISCOUNT)
-        used_bytes = self._credit_bytes + (self._live.transfer_bytes + byte_count) / discount
+        used_bytes = self._credit_bytes + self._live.transfer_bytes + byte_count
         budget_bytes = max(
             self._meter.get_rate() * _CREDIT_BUDGET_SECONDS, _MIN_CREDIT_COUNT * byte_count
         )
-        if used_bytes > budget_bytes:
-            return 0.0
         seconds = _CREDIT_SECONDS if 2 * used_bytes <= budget_bytes else _SHORT_CREDIT_SECONDS
-        self._credits[holder] = _Credit(byte_count / discount, now + seconds)
-        self._credit_bytes += byte_count / discount
+        if (
+            sender.round_trip_seconds > _DISTANT_SECONDS
+            and not (sender.credit_count or self._live.window.is_saturated(now))
+            and len(self._credits) + len(self._lanes) < _MAX_DISTANT_COUNT
+        ):
+            seconds = _CREDIT_SECONDS
+        elif used_bytes > budget_bytes:
+            return 0.0
+        self._credits[holder] = _Credit(sender, byte_count, now + seconds)
+        self._credit_bytes += byte_count
+        sender.credit_count += 1
         return seconds
 
     def revoke_credit(self, holder: Hashable) -> None:
         if (credit := self._credits.pop(holder, None)) is not None:
-            self._credit_bytes -= credit.weighted_bytes
+            self._credit_bytes -= credit.byte_count
+            credit.sender.credit_count -= 1
 
     # Transfers
 
@@ -158,22 +167,28 @@ class GrantQueue:
         if self._lanes[ticket] is self._live:
             self._remove_transfer(ticket, 0, now)
             self._add_transfer(ticket, self._slow, now)
+            self._slow.window.cancel_trial()  # Its rate would count as the trial's gain.
 
     def _poll_transfers(self, max_age_seconds: float, now: float) -> None:
         if now < self._polled_at + max_age_seconds:
             return
-        self._polled_at = now
+        # On a full link, TCP's own unfairness stalls some bodies, and a dead sender costs nothing.
+        self._polled_at, is_full = now, self._live.window.is_full(now)
         for lane in self._all_lanes:
             if not lane.transfers:
                 continue
             new_bytes = 0
             for ticket in list(lane.transfers):
-                byte_count = min(ticket.count_received_bytes(), ticket.byte_count)
-                new_bytes += max(byte_count - ticket.received_bytes, 0)
-                ticket.received_bytes = max(byte_count, ticket.received_bytes)
+                previous_bytes = ticket.received_bytes
+                byte_count = ticket.count_received_bytes(
+                    previous_bytes if ticket.is_polled else None
+                )
+                ticket.received_bytes, ticket.is_polled = min(byte_count, ticket.byte_count), True
+                new_bytes += ticket.received_bytes - previous_bytes
                 if ticket.received_bytes >= ticket.progressed_bytes + _MIN_PROGRESS_BYTES:
                     ticket.progressed_at, ticket.progressed_bytes = now, ticket.received_bytes
                 seconds = _STALL_SECONDS + 2 * ticket.sender.round_trip_seconds
+                seconds *= _FULL_STALL_FACTOR if is_full and not ticket.is_stalled else 1
                 ticket.is_stalled = now > ticket.progressed_at + seconds
                 if ticket.is_stalled and ticket.received_bytes < ticket.byte_count:
                     self._mark_slow(ticket, now)
@@ -193,6 +208,20 @@ class GrantQueue:
                 raise self._refuse_ticket(ticket, lane, now)
         self._start_transfer(ticket, lane, now)
 
+    def _compare_rates(self, ticket: Ticket, now: float) -> None:
+        """Record the rate of the body that has ended, and mark those that it has overtaken."""
+        ticket.sender.rate = rate = ticket.estimate_rate(0.0, now + 1e-4)
+        window = self._live.window
+        if window.is_full(now) and rate < 1.5 * (window.saturated_rate or 0.0):
+            ticket.sender.is_slow &= _SLOW_RATIO**2 * rate < self._meter.get_rate()
+            return
+        ticket.sender.is_slow = _SLOW_RATIO * rate < ticket.overtaking_rate
+        for other in (*self._live.transfers, *self._slow.transfers):
+            if ticket.received_bytes == ticket.byte_count and other.started_at <= ticket.started_at:
+                other.overtaking_rate = max(other.overtaking_rate, rate)
+                if _SLOW_RATIO * other.estimate_rate(TARGET_SECONDS, now) < rate:
+                    self._mark_slow(other, now)
+
     def finish_ticket(self, ticket: Ticket, *, is_complete: bool, now: float) -> None:
         """End its wait or its transfer, if it has one."""
         if (lane := self._lanes.get(ticket)) is None:
@@ -205,13 +234,7 @@ class GrantQueue:
         self._remove_transfer(ticket, new_bytes, now)
         self._poll_transfers(_POLL_SECONDS, now)
         if ticket.byte_count >= _MIN_RATED_BYTES and (is_complete or ticket.received_bytes):
-            ticket.sender.rate = rate = ticket.estimate_rate(0.0, now + 1e-4)
-            ticket.sender.is_slow = _SLOW_RATIO * rate < ticket.overtaking_rate
-            for other in (*self._live.transfers, *self._slow.transfers):
-                if is_complete and other.started_at <= ticket.started_at:
-                    other.overtaking_rate = max(other.overtaking_rate, rate)
-                    if _SLOW_RATIO * other.estimate_rate(TARGET_SECONDS, now) < rate:
-                        self._mark_slow(other, now)
+            self._compare_rates(ticket, now)
         if lane.waiting.count:
             self._grant_waiting_tickets(lane, now)
 
@@ -233,18 +256,24 @@ class GrantQueue:
         """
         lane = self._live
         rates = [ticket.estimate_rate(TARGET_SECONDS, now) for ticket in lane.transfers]
-        min_rate = _SLOW_RATIO * max(rates, default=math.inf)
+        min_rate = max(_SLOW_RATIO * max(rates, default=math.inf), 1.5 * self._meter.get_rate())
         for ticket in tickets:
-            is_known = ticket.sender.rate < math.inf
+            if ticket.sender.rate < math.inf:
+                is_due = self._challenger not in lane.transfers
+            else:
+                is_due = now > self._challenged_at + _CHALLENGE_SECONDS * len(rates)
             if (
-                ticket.sender.rate > min_rate
+                is_due
+                and ticket.sender.rate > min_rate
                 and ticket.deliver_decision is not None
-                and lane.challengers.get(is_known) not in lane.transfers
                 and all(other.sender is not ticket.sender for other in lane.transfers)
             ):
                 if not self._can_search(lane, now):
                     break
-                lane.challengers[is_known] = ticket
+                if ticket.sender.rate < math.inf:
+                    self._challenger = ticket
+                else:
+                    self._challenged_at = now
                 return ticket
         return None
 
@@ -264,6 +293,16 @@ class GrantQueue:
         mean_bytes = lane.waiting.byte_count / lane.waiting.count
         rate = max(lane.window.meter.get_rate(), 1.0)
         return lane.waiting.count_tickets_ahead(ticket) * mean_bytes / rate
+
+    def estimate_backlog(self, ticket: Ticket) -> float:
+        """Like `estimate_wait`, but with the bodies in transit, by which replicas also differ."""
+        lane = self._select_lane(ticket.sender, ticket.is_background)
+        if not (lane.transfers and (rate := lane.window.meter.get_rate())):
+            return self.estimate_wait(ticket)
+        byte_count = sum(
+            t.byte_count - t.received_bytes for t in lane.transfers if not t.is_stalled
+        )
+        return self.estimate_wait(ticket) + min(byte_count / rate, _MAX_WAIT_SECONDS)
 
     def _compute_max_wait(self, ticket: Ticket, lane: _Lane, now: float) -> tuple[float, float]:
         """Return the longest wait that the queue's length allows, and that the deadline allows."""
@@ -330,6 +369,12 @@ class GrantQueue:
     def run_tick(self, now: float) -> None:
         """Call it every TICK_SECONDS while `needs_ticks` is set."""
         self._poll_transfers(0.0, now)
+        for ticket in self._lanes:
+            if ticket.keepalive_at is None:
+                ticket.keepalive_at = now + _FIRST_KEEPALIVE_SECONDS
+            elif now >= ticket.keepalive_at and ticket.send_keepalive is not None:
+                ticket.keepalive_at = now + _KEEPALIVE_SECONDS
+                ticket.send_keepalive()
         for lane in self._all_lanes:
             self._update_meters(lane, 0, now)
             for ticket in list(lane.waiting):
@@ -341,13 +386,20 @@ class GrantQueue:
                     self._remove_waiting_ticket(ticket, now)
                     self._add_waiting_ticket(ticket, other, now)
         needs_ticks = False
+        if self._live.waiting.count and self._live.window.is_full(now):
+            self._background.window.prevent_growth(now)
+            if self._slow.window.meter.get_rate() > _MAX_SLOW_SHARE * self._meter.get_rate():
+                self._slow.window.prevent_growth(now)
         for lane in self._all_lanes:
             self._grant_waiting_tickets(lane, now)
             first = next(iter(lane.waiting), None)
             blocking_bytes = lane.count_blocking_bytes(first.byte_count if first else math.inf, now)
-            round_trips = sorted(ticket.sender.round_trip_seconds for ticket in lane.transfers)
-            round_trip_seconds = round_trips[len(round_trips) // 2] if round_trips else 0.0
-            lane.window.adjust(blocking_bytes, first is not None, round_trip_seconds, now)
+            round_trip_seconds = min(
+                (t.sender.round_trip_seconds for t in lane.transfers), default=0
+            )
+            lane.window.adjust(
+                blocking_bytes, first.byte_count if first else 0, round_trip_seconds, now
+            )
             self._grant_waiting_tickets(lane, now)
             if lane is self._live and (challenger := self._find_challenger([*lane.waiting], now)):
                 self._grant_ticket(challenger, lane, now)

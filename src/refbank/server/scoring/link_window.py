@@ -11,9 +11,10 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-TARGET_SECONDS = 0.1
+TARGET_SECONDS, _TARGET_ROUND_TRIP_COUNT = 0.1, 2
 _MIN_UNSATURATED_BYTES = 2**20
-_RATE_SECONDS, _SAMPLE_SECONDS = 0.25, 0.02  # of busy time
+# Of busy time. A trial must also exceed the rate over the second, which a loss lowers less.
+_RATE_SECONDS, _LONG_RATE_SECONDS, _SAMPLE_SECONDS = 0.25, 1.5, 0.02
 _TRIAL_SECONDS, _TRIAL_ROUND_TRIP_COUNT = 0.15, 4
 _FIRST_GROWTH, _REPEATED_GROWTH = 1.5, 2.0  # of the window in a trial; the second after a success
 _MAX_BASE_SECONDS = 0.5  # Bytes in transit beyond the window and this time enlarge no trial.
@@ -43,7 +44,7 @@ class RateMeter:
 
     def __init__(self) -> None:
         self.totals, self._updated_at = Totals(0.0, 0.0, 0.0), math.inf
-        self._samples = deque([self.totals])
+        self._samples, self._long_samples = deque([self.totals]), deque([self.totals])
         self._transfer_count = 0
 
     def update(self, byte_count: int, transfer_count: int, is_busy: bool, now: float) -> None:
@@ -54,11 +55,14 @@ class RateMeter:
             transfer_seconds += seconds * self._transfer_count
         self.totals = Totals(busy_seconds, total_bytes + byte_count, transfer_seconds)
         self._transfer_count, self._updated_at = transfer_count, now if is_busy else math.inf
-        samples = self._samples
-        if byte_count and busy_seconds > samples[-1].busy_seconds + _SAMPLE_SECONDS:
-            samples.append(self.totals)
-            while samples[1].busy_seconds < busy_seconds - _RATE_SECONDS:
-                samples.popleft()
+        if byte_count and busy_seconds > self._samples[-1].busy_seconds + _SAMPLE_SECONDS:
+            for samples, seconds in (
+                (self._samples, _RATE_SECONDS),
+                (self._long_samples, _LONG_RATE_SECONDS),
+            ):
+                samples.append(self.totals)
+                while samples[1].busy_seconds < busy_seconds - seconds:
+                    samples.popleft()
 
     def get_means(self) -> tuple[float, float]:
         """Return the recent rate in bytes per second, and the recent number of transfers."""
@@ -66,6 +70,9 @@ class RateMeter:
 
     def get_rate(self) -> float:
         return self.get_means()[0]
+
+    def get_long_rate(self) -> float:
+        return self.totals.compute_means(self._long_samples[0])[0]
 
 
 class _Trial(NamedTuple):
@@ -76,16 +83,19 @@ class _Trial(NamedTuple):
     rate: float  # before it, like the next two
     link_rate: float
     transfer_count: float
+    min_gain: float  # in bytes per second
 
 
 class LinkWindow:
-    """The window of some transfers. `link_meter` also measures those of the other windows."""
+    """The window of some transfers. What they take from the others in `link_meter` is no gain."""
 
-    def __init__(self, link_meter: RateMeter) -> None:
-        self.meter, self._link_meter = RateMeter(), link_meter
+    def __init__(self, link_meter: RateMeter | None = None) -> None:
+        self.meter = RateMeter()
+        self._link_meter = link_meter or self.meter
         self.saturated_rate: float | None = None  # of the link, in the last failed trial
         self._trial: _Trial | None = None
         self._learned_bytes, self._failed_at, self._adjusted_at = 0.0, -math.inf, 0.0
+        self._target_seconds = TARGET_SECONDS
 
     @property
     def has_trial(self) -> bool:
@@ -94,16 +104,34 @@ class LinkWindow:
     def is_saturated(self, now: float) -> bool:
         return now < self._failed_at + _SATURATION_SECONDS
 
+    def is_full(self, now: float) -> bool:
+        """Return whether the link still has about the rate at which it was saturated."""
+        rate, saturated_rate = self._link_meter.get_rate(), self.saturated_rate or 0.0
+        return self.is_saturated(now) and abs(rate - saturated_rate) < saturated_rate / 3
+
+    def cancel_trial(self) -> None:
+        self._trial = None
+
+    def prevent_growth(self, now: float) -> None:
+        """Act as if a trial had just failed."""
+        self._trial, self._failed_at = None, now
+        self.saturated_rate = self._link_meter.get_long_rate()
+
     def get_bytes(self, now: float) -> float:
         if self._trial is not None:
             return self._trial.window_bytes
         min_bytes = 1 if self.is_saturated(now) else _MIN_UNSATURATED_BYTES
-        return max(self.meter.get_rate() * TARGET_SECONDS, self._learned_bytes, min_bytes)
+        return max(self.meter.get_rate() * self._target_seconds, self._learned_bytes, min_bytes)
 
     def adjust(
-        self, blocking_bytes: float, has_waiters: bool, round_trip_seconds: float, now: float
+        self, blocking_bytes: float, next_bytes: int, round_trip_seconds: float, now: float
     ) -> None:
-        """Call it periodically. `blocking_bytes` in transit exceed the window, or are 0."""
+        """Call it periodically.
+
+        `blocking_bytes` in transit exceed the window, or are 0. A body of `next_bytes` waits, or 0.
+        """
+        # A body begins one round trip after its grant, and TCP then raises its rate in several.
+        self._target_seconds = TARGET_SECONDS + _TARGET_ROUND_TRIP_COUNT * round_trip_seconds
         seconds, self._adjusted_at = min(now - self._adjusted_at, TARGET_SECONDS), now
         (rate, transfer_count), link_rate = self.meter.get_means(), self._link_meter.get_rate()
         growth = _FIRST_GROWTH
@@ -114,29 +142,42 @@ class LinkWindow:
             trial_rate, trial_count = self.meter.totals.compute_means(trial.totals)
             trial_link_rate = self._link_meter.totals.compute_means(trial.link_totals)[0]
             count_ratio = trial_count / max(trial.transfer_count, 1.0)
-            has_gained = trial_rate > trial.rate * max(_MIN_GAIN, math.sqrt(count_ratio))
-            # What it takes from the other windows is no gain.
-            if has_gained and trial_link_rate - trial.link_rate > (trial_rate - trial.rate) / 2:
-                self._learned_bytes, self._failed_at = trial.window_bytes, -math.inf
-                rate, link_rate = max(rate, trial_rate), max(link_rate, trial_link_rate)
-                transfer_count, growth = max(transfer_count, trial_count), _REPEATED_GROWTH
-            elif count_ratio > _MIN_GAIN or (blocking_bytes and has_waiters):
-                self._failed_at, self.saturated_rate = now, link_rate
-        if not blocking_bytes:
-            return
-        backoff_seconds = _MIN_BACKOFF_SECONDS
-        if self.is_saturated(now) and link_rate >= _FULL_RATE_SHARE * (self.saturated_rate or 0):
-            self._learned_bytes *= 0.5 ** (seconds / _HALF_LIFE_SECONDS)
-            backoff_seconds = _BACKOFF_SECONDS
-        if now > self._failed_at + backoff_seconds and rate > 0:
+            min_gain = trial.rate * (max(_MIN_GAIN, math.sqrt(count_ratio)) - 1)
+            gain = min(trial_rate - trial.rate, trial_link_rate - trial.link_rate)
+            if gain > max(min_gain, trial.min_gain):
+                self._learned_bytes = trial.window_bytes
+                known_rate = self.saturated_rate if self.is_saturated(now) else None
+                if known_rate and _FULL_RATE_SHARE < trial_link_rate / known_rate < _MIN_GAIN:
+                    self._failed_at = now  # It has only restored the rate.
+                else:
+                    self._failed_at, growth = -math.inf, _REPEATED_GROWTH
+                    rate, link_rate = max(rate, trial_rate), max(link_rate, trial_link_rate)
+                    transfer_count = max(transfer_count, trial_count)
+            elif count_ratio > _MIN_GAIN or (blocking_bytes and next_bytes):
+                self._failed_at = now
+                self.saturated_rate = (trial.link_rate + trial_link_rate) / 2
+        backoff_seconds, trial_seconds, min_gain = _MIN_BACKOFF_SECONDS, _TRIAL_SECONDS, 0.0
+        if self.is_saturated(now):
+            if next_bytes and blocking_bytes > 2 * self.get_bytes(now) + next_bytes:
+                blocking_bytes = 0  # Far more than a trial would admit is already in transit.
+                self._failed_at = max(self._failed_at, now - _BACKOFF_SECONDS)
+            # Noise must not end a known saturation.
+            trial_seconds *= 2
+            link_rate = max(link_rate, self._link_meter.get_long_rate())
+            if link_rate >= _FULL_RATE_SHARE * (self.saturated_rate or 0):
+                if self._learned_bytes > rate * (self._target_seconds + TARGET_SECONDS):
+                    self._learned_bytes *= 0.5 ** (seconds / _HALF_LIFE_SECONDS)
+                backoff_seconds, min_gain = _BACKOFF_SECONDS, (_MIN_GAIN - 1) * link_rate
+        if blocking_bytes and rate and now > self._failed_at + backoff_seconds:
             window_bytes = self.get_bytes(now)
             base_bytes = max(window_bytes, min(blocking_bytes, rate * _MAX_BASE_SECONDS))
             self._trial = _Trial(
                 max(window_bytes, blocking_bytes) + base_bytes * (growth - 1),
-                now + _TRIAL_SECONDS + _TRIAL_ROUND_TRIP_COUNT * round_trip_seconds,
+                now + trial_seconds + _TRIAL_ROUND_TRIP_COUNT * round_trip_seconds,
                 self.meter.totals,
                 self._link_meter.totals,
                 rate,
                 link_rate,
                 transfer_count,
+                min_gain,
             )

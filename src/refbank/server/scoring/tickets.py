@@ -17,13 +17,15 @@ class Sender:
     round_trip_seconds: float = math.inf  # the least one seen
     rate: float = math.inf  # of its last body, in bytes per second
     is_slow: bool = False  # Its last body stalled, or a far faster one overtook it.
+    credit_count: int = 0
 
 
 @dataclass(eq=False, slots=True, kw_only=True)
 class Ticket:
     sender: Sender
     byte_count: int
-    count_received_bytes: Callable[[], int] = int  # Any thread may call it.
+    # It gets its previous result, at first None. Any thread may call it.
+    count_received_bytes: Callable[[int | None], int]
     is_background: bool = False
     # Of one that may wait:
     part_type: str = ""
@@ -32,10 +34,13 @@ class Ticket:
     # It gets None for a grant, on any thread and under a lock. If it is None, the body is sent at
     # once, and the ticket only occupies its position in the queue.
     deliver_decision: Callable[[Ticket, OverloadedError | None], None] | None = None
+    send_keepalive: Callable[[], None] | None = None  # Any thread may call it.
     # Set by the GrantQueue.
+    keepalive_at: float | None = None
     expires_at: float = math.inf  # of its wait
     started_at: float = math.inf
     received_bytes: int = 0
+    is_polled: bool = False
     progressed_at: float = math.inf
     progressed_bytes: int = 0  # `received_bytes` at that time
     is_stalled: bool = False

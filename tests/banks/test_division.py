@@ -6,7 +6,7 @@ import pytest
 
 from refbank.banks import division, merging, shard_cache, subtask_worker, tasks
 from refbank.banks.shard_cache import retain_shards
-from refbank.banks.subtasks import IndexSubtask, SearchSubtask, Subtask, SubtaskResult
+from refbank.banks.subtasks import IndexSubtask, NewBase, SearchSubtask, Subtask, SubtaskResult
 from refbank.banks.verify import verify_version
 from refbank.coreset import bank_indexes, searches, selection
 from refbank.storage.blobs import BlobStore, MissingBlobError
@@ -20,7 +20,7 @@ class RandomGroup:
     def __init__(self, publisher, directory, seed):
         self._blobs, self._directory = publisher.store.blobs, directory
         self._other_blobs, self._rng = BlobStore(directory / "blobs"), np.random.default_rng(seed)
-        self.remote_bodies, self.progress = [], []
+        self.remote_bodies, self.progress, self.new_bases = [], [], []
 
     def _run_remotely(self, subtask):
         for digest in self._other_blobs.find_missing(self._blobs.list_digests()):
@@ -44,7 +44,7 @@ class RandomGroup:
         return {i: self._run_remotely(subtasks[i]) for i in np.flatnonzero(is_remote).tolist()}
 
     def report_progress(self, progress):
-        self.progress.append(progress)
+        (self.new_bases if isinstance(progress, NewBase) else self.progress).append(progress)
 
 
 @pytest.fixture(autouse=True)

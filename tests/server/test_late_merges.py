@@ -44,6 +44,7 @@ def run_schedulers(nodes, monkeypatch):
         return SimpleNamespace(
             can_write=True,
             late_merges=nodes[int(member.node_id)].merges.late_merges,
+            receiving=frozenset(),
             upload_space_bytes=None,
         )
 
@@ -137,6 +138,7 @@ async def test_a_starved_merge_moves_only_to_a_node_with_idle_cores(nodes, run_s
         patch.setattr(MergeTracker, "is_starved", True)
         patch.setattr(MergeTracker, "is_computing", True)
         patch.setattr(decisions, "_MAX_STARVED_AGE_SECONDS", 1.0)
+        patch.setattr(decisions, "_MAX_UNCONTESTED_SECONDS", 0.0)  # It gets no CPU samples.
         async with run_schedulers():
             limit_scoring = nodes[0].merges._limit_scoring
             await wait_until(lambda: limit_scoring.call_args.args[0] < 1)

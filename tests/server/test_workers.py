@@ -227,10 +227,18 @@ async def test_an_idle_worker_gives_up_its_bank_for_a_large_merge(memory):
 
 @pytest.mark.skipif(sys.platform != "linux", reason="needs /proc")
 @pytest.mark.timeout(120)
-def test_an_urgent_call_starts_again_with_the_niceness_of_its_node():
-    """That needs no privilege, unlike lowering the niceness of the running worker."""
+@pytest.mark.parametrize("is_privileged", [False, True])
+def test_an_urgent_call_gets_the_niceness_of_its_node(monkeypatch, is_privileged):
+    """It starts again only without the privilege to lower the niceness of the running worker."""
     own_niceness = os.nice(0)
     source = f"import os, time; time.sleep(3600 * (os.nice(0) > {own_niceness}))"
+    if not is_privileged:
+        monkeypatch.setattr("refbank.server.workers.pool.restore_priority", lambda _: False)
+    elif not priority.can_leave_idle_priority() or os.geteuid():
+        pytest.skip("needs the privilege to lower a niceness")
+    else:
+        source = f"import os, time\nassert os.nice(0) > {own_niceness}\n"
+        source += f"while os.nice(0) > {own_niceness}: time.sleep(0.01)"
 
     async def run_calls():
         pool, supervisor = WorkerPool(), SimpleNamespace(is_urgent=False)

@@ -29,6 +29,7 @@ class BaseWriter:
     thread_count: int
     receive_shard: Callable[[LoadedShard], None] | None = None  # gets each base, loaded
     keeps_disk_reserve: bool = False  # A base that does not fit the spare space raises an OSError.
+    report_base: Callable[[str], None] | None = None  # gets each digest, before the base's check
 
     def write_bases(
         self, shard_ids: Sequence[VectorIds], sample_ids: VectorIds
@@ -54,6 +55,8 @@ class BaseWriter:
             check_spare_space(self.blobs.directory, byte_count)
         layout = write_base(self.blobs, index, sample_ids)
         del index  # so that it is not in memory beside its stored copy
+        if self.report_base is not None:
+            self.report_base(layout.base)
         shard = load_shard(self.blobs, layout)
         self._check_base(shard, row_ids, thread_count)
         if self.receive_shard is not None:

@@ -25,6 +25,7 @@ from refbank.vectors import Vectors
 _SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
 _MAX_SAMPLE_ROW_COUNT = 2**17
 _COARSE_DIVISOR = 4  # of the rows of a coarse sample, which is as much faster to index
+_CACHED_PART_TYPE_COUNTS = {True: 8, False: 2}  # by whether coarse; about 45 and 180 MB each
 _MAX_GROWTH = 2.0  # A sample that later uploads enlarge this much is drawn again.
 # Of each search. Fewer queries share too little work to resemble a merge's batches.
 _MIN_QUERY_COUNT, _ROWS_PER_QUERY = 512, 64
@@ -78,7 +79,8 @@ class _Sample:
         return (time.thread_time() - started_at) / len(shuffled_rows)
 
 
-_cached_samples: dict[bool, _Sample] = {}  # by whether it is coarse
+# By whether they are coarse and by directory, the least recently used first.
+_cached_samples: dict[bool, dict[Path, _Sample]] = {True: {}, False: {}}
 
 
 def _time_pair(samples: Sequence[_Sample], rows_by_blob: dict[str, Vectors]) -> float:
@@ -131,7 +133,7 @@ def _get_sample(
     row_count += head.row_count if head else 0
     sample_count = min(_SAMPLE_VALUE_COUNT // dimension, _MAX_SAMPLE_ROW_COUNT)
     fraction = min(sample_count / (_COARSE_DIVISOR if is_coarse else 1) / row_count, 1.0)
-    sample = _cached_samples.pop(is_coarse, None)
+    sample = (cached := _cached_samples[is_coarse]).pop(directory, None)
     if (
         sample is None
         or sample.key != (directory, head.digest if head else None)
@@ -145,7 +147,9 @@ def _get_sample(
             if u.blob not in sample.id_ranges
         }
     )
-    _cached_samples[is_coarse] = sample
+    cached[directory] = sample
+    if len(cached) > _CACHED_PART_TYPE_COUNTS[is_coarse]:
+        del cached[next(iter(cached))]
     return sample
 
 
@@ -160,7 +164,7 @@ def _get_samples(
     """Return the coarse sample. Unless it suffices or has all rows, the precise one follows."""
     samples = [_get_sample(directory, dimension, head, uploads, True, unstored_row_count)]
     if is_coarse or samples[0].fraction == 1:
-        _cached_samples.pop(False, None)
+        _cached_samples[False].pop(directory, None)
         return samples
     return [*samples, _get_sample(directory, dimension, head, uploads, False, unstored_row_count)]
 

@@ -7,6 +7,7 @@ journal/divided-merges.md compares this with a partition of the rows.
 from __future__ import annotations
 
 from collections.abc import Sequence
+from dataclasses import replace
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -18,6 +19,7 @@ from refbank.banks.subtasks import (
     ID_LIST_KIND,
     Group,
     IndexSubtask,
+    NewBase,
     SearchSubtask,
     StoredRows,
     Subtask,
@@ -80,9 +82,14 @@ class DividedSearcher:
     ) -> None:
         self._group, self._blobs, self._part_type, self._reader = group, blobs, part_type, reader
         self._shards, self._indexes = tuple(shards), indexes[: len(shards)]
-        self._thread_count = thread_count
+        self._thread_count, self._new_blobs = thread_count, list[str]()
         self._local = LocalSearcher(thread_count, keeps_rows, group.node_count)
         self._stored_rows: WeakKeyDictionary[IndexedRows, StoredRows] = WeakKeyDictionary()
+
+    def use_shards(self, shards: Sequence[ShardLayout], indexes: Sequence[ExactIndex]) -> None:
+        """Replace the shards by new ones, which other nodes fetch before they search them."""
+        self._shards, self._indexes = tuple(shards), list(indexes)
+        self._new_blobs = [digest for shard in shards for digest in shard.list_blobs()]
 
     def run_searches(self, searches: Sequence[Search], source: VectorSource) -> list[Neighbors]:
         counts, node_count = [len(s.vector_ids) for s in searches], self._group.node_count
@@ -147,7 +154,7 @@ class DividedSearcher:
             bounds=part.bounds.astype("<f8").tobytes(),
         )
         blobs = [body.removed_ids, *(r.blob for r in body.row_sets if isinstance(r, StoredRows))]
-        return Subtask(blobs, msgspec.msgpack.encode(body))
+        return Subtask([*blobs, *self._new_blobs], msgspec.msgpack.encode(body))
 
 
 def write_divided_bases(
@@ -159,9 +166,10 @@ def write_divided_bases(
 ) -> list[ShardLayout]:
     """Like `writer.write_bases`. Bases that other nodes build are stored here too."""
     row_count = max(map(len, shard_ids), default=0)
-    if min(group.node_count, len(shard_ids)) <= 1 or (
-        writer.dimension * row_count < MIN_BASE_VALUE_COUNT
-    ):
+    is_large = writer.dimension * row_count >= MIN_BASE_VALUE_COUNT
+    if is_large and group.node_count > 1:
+        writer = replace(writer, report_base=lambda digest: group.report_progress(NewBase(digest)))
+    if min(group.node_count, len(shard_ids)) <= 1 or not is_large:
         return writer.write_bases(shard_ids, sample_ids)
     size = min(-(-len(shard_ids) // group.node_count), max(_MAX_BASE_ROW_COUNT // row_count, 1))
     batches = [shard_ids[start : start + size] for start in range(0, len(shard_ids), size)]

@@ -148,6 +148,17 @@ class LayoutWriter:
         shards = tuple(self.index_shards(shard_ids, row_ids).values())
         return BankLayout(self._blobs.write(router.encode()), len(row_ids), 0, shards)
 
+    def replaces_layout(
+        self, base: BankLayout | Manifest, changed_count: int, row_count: int
+    ) -> bool:
+        """Return whether so many changes to `base` get a new router, whatever their shards."""
+        is_outdated = base.router_change_count + changed_count > base.router_row_count
+        return is_outdated and self._compacts(changed_count, row_count)
+
+    def _compacts(self, changed_count: int, row_count: int) -> bool:
+        """Every replica would take about as long to index such deltas as new bases take here."""
+        return self._may_compact and changed_count > MAX_DELTA_FRACTION * row_count
+
     def update_layout(
         self,
         base: Manifest,
@@ -193,9 +204,8 @@ class LayoutWriter:
     ) -> BankLayout:
         changed_count = len(added_ids) + sum(map(len, removed))
         change_count = base.router_change_count + changed_count
-        # Every replica would take about as long to index such deltas as new bases take here.
-        compacts = self._may_compact and changed_count > MAX_DELTA_FRACTION * len(row_ids)
-        if compacts and change_count > base.router_row_count:
+        compacts = self._compacts(changed_count, len(row_ids))
+        if self.replaces_layout(base, changed_count, len(row_ids)):
             return self.create_layout(row_ids)
         added = self._split_rows(Router.decode(self._blobs.read(base.router)), added_ids)
         counted = tuple(

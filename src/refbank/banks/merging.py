@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from refbank.banks.bases import BaseWriter
 from refbank.banks.checkpoints import Checkpoint, compute_binding, read_checkpoint, write_checkpoint
-from refbank.banks.compaction import Compaction
+from refbank.banks.compaction import BankLayout, Compaction
 from refbank.banks.coverage import score_vectors
 from refbank.banks.division import DividedSearcher, write_divided_bases
 from refbank.banks.draft_ledger import DraftLedger, list_vector_ids
@@ -46,6 +46,7 @@ from refbank.coreset import (
     reduce_subtree,
     repair_bank,
 )
+from refbank.coreset.compilation import compile_kernels as compile_coreset_kernels
 from refbank.errors import ConflictError, InvalidInputError
 from refbank.failpoints import trigger_failpoint
 from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawal
@@ -59,7 +60,7 @@ from refbank.protocol.manifests import (
 from refbank.protocol.messages import PartType
 from refbank.protocol.records import LedgerRecord
 from refbank.protocol.stations import UNKNOWN_RESIDUAL_RADIUS
-from refbank.search import ExactIndex
+from refbank.search import ExactIndex, compile_kernels
 from refbank.storage.blobs import BlobStore
 from refbank.vectors import Distances, VectorIds
 
@@ -71,6 +72,12 @@ _open_store = functools.lru_cache(maxsize=1)(PartTypeStore)
 
 def _encode_base_digest(digest: str | None) -> NDArray[np.uint8]:
     return np.frombuffer(bytes.fromhex(digest or ""), np.uint8)
+
+
+def load_kernels() -> None:
+    """Do a new worker's part of a first merge that needs no input."""
+    compile_kernels()
+    compile_coreset_kernels()
 
 
 def run_merge_task(
@@ -236,31 +243,6 @@ def build_draft(
         distances[live], nearest_ids[live] = score_vectors(indexes, reader, live_ids, thread_count)
     shards = base.shards if base and not recompute else ()
     is_large = not fits_memory(min(part_type.capacity, ledger.vector_count), part_type.dimension)
-    result = repair_bank(
-        replace(checkpoint.state, vector_count=ledger.first_new_id),
-        indexes,
-        reader,
-        distances,
-        nearest_ids,
-        proposal,
-        capacity=part_type.capacity,
-        epsilon=part_type.epsilon,
-        retracted_vector_ids=ledger.new_retracted_ids,
-        write_run=write_run,
-        thread_count=thread_count,
-        searcher=DividedSearcher(
-            group, blobs, part_type, reader, shards, indexes, thread_count, keeps_rows=not is_large
-        ),
-        max_index_row_count=_MAX_INDEX_VALUE_COUNT // part_type.dimension if is_large else math.inf,
-        report_progress=lambda progress: group.report_progress(DraftProgress(*progress)),
-    )
-    trigger_failpoint("draft-after-repair")
-
-    row_ids = result.state.get_member_ids()
-    changes = result.state.compare_members(checkpoint.state)
-    group.report_progress(
-        DraftProgress(len(row_ids), len(changes[0]), result.coverage_radius, is_certified=True)
-    )
     receive_shard = None if is_large else cache_shard
     bases = BaseWriter(blobs, part_type.dimension, reader.read_vectors, thread_count, receive_shard)
 
@@ -278,7 +260,53 @@ def build_draft(
         may_compact=may_compact,
         max_combined_bytes=max_combined_bytes,
     )
-    if base is None or recompute:
+    searcher = DividedSearcher(
+        group, blobs, part_type, reader, shards, indexes, thread_count, keeps_rows=not is_large
+    )
+    early_layouts: dict[str, BankLayout] = {}  # by the digest of their rows
+
+    def index_bank(ids: VectorIds) -> list[ExactIndex] | None:
+        """Write the draft's bases before the repair searches its rows, if it gets new ones."""
+        if base and (
+            recompute
+            or compaction
+            or early_layouts
+            or not writer.replaces_layout(base, len(ids) - base.row_count, len(ids))
+        ):
+            return None
+        layout = early_layouts[compute_rows_digest(ids)] = writer.create_layout(ids)
+        searcher.use_shards(layout.shards, new_indexes := load_shards(layout.shards))
+        return new_indexes
+
+    result = repair_bank(
+        replace(checkpoint.state, vector_count=ledger.first_new_id),
+        indexes,
+        reader,
+        distances,
+        nearest_ids,
+        proposal,
+        capacity=part_type.capacity,
+        epsilon=part_type.epsilon,
+        retracted_vector_ids=ledger.new_retracted_ids,
+        write_run=write_run,
+        thread_count=thread_count,
+        searcher=searcher,
+        max_index_row_count=_MAX_INDEX_VALUE_COUNT // part_type.dimension if is_large else math.inf,
+        report_progress=lambda progress: group.report_progress(DraftProgress(*progress)),
+        index_bank=index_bank,
+    )
+    searcher.use_shards([], [])  # so that it keeps no index in memory
+    trigger_failpoint("draft-after-repair")
+
+    row_ids = result.state.get_member_ids()
+    rows_digest = compute_rows_digest(row_ids)
+    changes = result.state.compare_members(checkpoint.state)
+    group.report_progress(
+        DraftProgress(len(row_ids), len(changes[0]), result.coverage_radius, is_certified=True)
+    )
+    if rows_digest in early_layouts:
+        layout = early_layouts[rows_digest]
+    elif base is None or recompute or early_layouts:
         layout = writer.create_layout(row_ids)
     elif compaction and _can_adopt(compaction, store, base):
         indexes.clear()
@@ -307,7 +335,7 @@ def build_draft(
         retraction_gap,
     )
 
-    parent, rows_digest = ledger.parent, compute_rows_digest(row_ids)
+    parent = ledger.parent
     previous_digest = parent.digest if parent else None
     if parent is not base:
         parent_ids = replay_row_changes(blobs, parent) if parent else row_ids[:0]

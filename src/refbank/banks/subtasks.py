@@ -82,6 +82,10 @@ class DraftProgress(msgspec.Struct, frozen=True):
     is_certified: bool = False
 
 
+class NewBase(msgspec.Struct, frozen=True):
+    digest: str
+
+
 class Group(Protocol):
     """The storage group, as the worker that builds a draft sees it."""
 
@@ -97,7 +101,8 @@ class Group(Protocol):
         They start in order, and none should take longer than its predecessor.
         """
 
-    def report_progress(self, progress: DraftProgress) -> None: ...
+    def report_progress(self, progress: DraftProgress | NewBase) -> None:
+        """Several threads may call it."""
 
 
 class _SingleNode:
@@ -110,7 +115,7 @@ class _SingleNode:
             run_locally(index)
         return {}
 
-    def report_progress(self, progress: DraftProgress) -> None:
+    def report_progress(self, progress: DraftProgress | NewBase) -> None:
         """Nobody follows the draft."""
 
 

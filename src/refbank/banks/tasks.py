@@ -29,6 +29,17 @@ class Leaf(msgspec.Struct, frozen=True, array_like=True):
     digest_key: int
 
 
+def create_leaves(contributions: Sequence[Contribution], first_vector_id: int) -> list[Leaf]:
+    """Give `contributions` consecutive vector IDs."""
+    leaves = []
+    for contribution in contributions:
+        receipt = contribution.receipt
+        key = compute_digest_key(receipt.digest)
+        leaves.append(Leaf(contribution.blob, first_vector_id, receipt.row_count, key))
+        first_vector_id += receipt.row_count
+    return leaves
+
+
 def create_leaf_table(leaves: Sequence[Leaf]) -> ContributionTable:
     """Return a contribution table with the columns that reading the vectors needs."""
     table = np.zeros(len(leaves), CONTRIBUTION_DTYPE)
@@ -87,13 +98,14 @@ def plan_merge_tasks(
 
     A contribution whose ID is in `retracted_ids` gets its vector IDs, but no task reads it.
     """
-    leaves, first_vector_id = [], max(base.next_vector_id if base else 0, min_vector_id)
-    for contribution in contributions:
-        receipt = contribution.receipt
-        key = compute_digest_key(receipt.digest)
-        if receipt.contribution_id not in retracted_ids:
-            leaves.append(Leaf(contribution.blob, first_vector_id, receipt.row_count, key))
-        first_vector_id += receipt.row_count
+    first_vector_id = max(base.next_vector_id if base else 0, min_vector_id)
+    leaves = [
+        leaf
+        for leaf, item in zip(
+            create_leaves(contributions, first_vector_id), contributions, strict=True
+        )
+        if item.receipt.contribution_id not in retracted_ids
+    ]
 
     def plan_subtree(subset: Sequence[Leaf]) -> TaskTree:
         task = MergeTask(

@@ -30,6 +30,7 @@ class _Segment:
     member_ids: VectorIds  # ascending
     epoch: int  # of the latest insertion among the rows; 0 for rows of the initial bank
     row_set: RowSet | None = None
+    is_given: bool = False  # by the caller, so it is never combined with others
 
     def get_row_set(self, query_count: int) -> RowSet:
         count = len(self.member_ids)
@@ -50,11 +51,16 @@ class BankIndexes:
     ) -> None:
         """No index of added rows has more than `max_row_count`."""
         self._source, self.searcher, self.max_row_count = source, searcher, max_row_count
+        self.epoch = self.rescored_count = 0
+        self.replace_indexes(indexes)
+
+    def replace_indexes(self, indexes: Sequence[ExactIndex]) -> None:
+        """`indexes` hold exactly the bank's rows, which all count as of the current epoch."""
         self._segments: list[_Segment] = []
         for index in indexes:
             ids = index.get_row_ids()
-            self._segments.append(_Segment(ids, 0, RowSet(IndexedRows(ids, index=index), ids[:0])))
-        self.epoch = self.rescored_count = 0
+            row_set = RowSet(IndexedRows(ids, index=index), ids[:0])
+            self._segments.append(_Segment(ids, self.epoch, row_set, is_given=True))
 
     def get_row_ids(self) -> VectorIds:
         """Return the ascending IDs of the rows."""
@@ -62,7 +68,7 @@ class BankIndexes:
         return np.sort(np.concatenate([np.empty(0, np.int64), *ids]))
 
     def _list_added_sizes(self) -> list[int]:
-        return [len(segment.member_ids) for segment in self._segments if segment.epoch]
+        return [len(segment.member_ids) for segment in self._segments if not segment.is_given]
 
     def _may_absorb_last(self, added_count: int) -> bool:
         sizes = self._list_added_sizes()
@@ -100,12 +106,12 @@ class BankIndexes:
     def _combine_added_segments(self, query_epochs: NDArray[np.int32]) -> None:
         """Each index costs a query about as much as a row costs a build, on each node that takes
         part. So many queries get one index of all added rows, which also frees the supersets."""
-        added = [segment for segment in self._segments if segment.epoch and len(segment.member_ids)]
+        added = [s for s in self._segments if not s.is_given and len(s.member_ids)]
         row_count = sum(len(segment.member_ids) for segment in added)
         saved_count = sum(np.count_nonzero(query_epochs < segment.epoch) for segment in added[:-1])
         if row_count < min(saved_count / MIN_SAVED_SEARCHES_PER_ROW, self.max_row_count):
             ids = np.sort(np.concatenate([segment.member_ids for segment in added]))
-            initial = [segment for segment in self._segments if not segment.epoch]
+            initial = [segment for segment in self._segments if segment.is_given]
             self._segments = [*initial, _Segment(ids, added[-1].epoch)]
 
     def improve_assignments(

@@ -58,6 +58,7 @@ class RepairProgress(NamedTuple):
 
 
 ProgressReporter = Callable[[RepairProgress], None]
+BankIndexer = Callable[[VectorIds], Sequence[ExactIndex] | None]
 
 
 @dataclass(frozen=True, eq=False)
@@ -88,6 +89,7 @@ def repair_bank(
     searcher: Searcher | None = None,
     max_index_row_count: float = np.inf,
     report_progress: ProgressReporter = lambda _: None,
+    index_bank: BankIndexer = lambda _: None,
 ) -> RepairResult:
     """Return a certified bank over the vectors of `state` and the new vectors. No input changes.
 
@@ -96,6 +98,9 @@ def repair_bank(
     in that bank: (inf, -1) if it is empty, or for a retracted vector. The vectors of `proposal`, a
     summary of new vectors against the same bank, are inserted first. Inputs from another bank
     raise `RefbankError`. The result depends neither on `searcher` nor on `thread_count`.
+
+    If all uncovered vectors fit, `index_bank` gets the ascending rows of the probably final bank.
+    A caller that will index those anyway returns the indexes, which saves a temporary one.
     """
     retracted_ids = np.asarray(retracted_vector_ids, np.int64)
     _check_arguments(state, new_distances, new_nearest_ids, retracted_ids, capacity, epsilon)
@@ -117,7 +122,7 @@ def repair_bank(
 
     if len(retracted_ids):
         bank.retract_vectors(retracted_ids)
-    repair = _Repair(bank, capacity, epsilon, report_progress)
+    repair = _Repair(bank, capacity, epsilon, report_progress, index_bank)
     repair.evict_surplus()
     if proposal is not None:
         repair.insert_proposal(proposal)
@@ -172,10 +177,15 @@ def recompute_state(
 
 class _Repair:
     def __init__(
-        self, bank: WorkingBank, capacity: int, epsilon: float, report_progress: ProgressReporter
+        self,
+        bank: WorkingBank,
+        capacity: int,
+        epsilon: float,
+        report_progress: ProgressReporter,
+        index_bank: BankIndexer,
     ) -> None:
         self._bank, self._capacity, self._slack = bank, capacity, 1 + epsilon
-        self._report_progress = report_progress
+        self._report_progress, self._index_bank = report_progress, index_bank
         self._cell_count = 1  # to load next
         self._candidate_factor = 1.0  # for each free row
         self.round_count = self._inserted_count = 0
@@ -307,6 +317,10 @@ class _Repair:
         inserted = candidates.select(np.sort(np.unique(hashes, return_index=True)[1]))
         bank.swap_members(inserted, _NO_IDS)
         self._record_insertions(len(inserted.vector_ids), 0.0)
+        if len(inserted.vector_ids) > bank.members.count // 2 and (
+            indexes := self._index_bank(bank.indexes.get_row_ids())
+        ):
+            bank.indexes.replace_indexes(indexes)
         bank.rescore_members(bank.members.find_slots(inserted.vector_ids), bank.indexes.epoch - 1)
         return len(inserted.vector_ids)
 

@@ -360,6 +360,7 @@ class Node:
             has_link_delay=link_seconds > 0,
             upload_space_bytes=self.disk.upload_space_bytes if has_storage else None,
             late_merges=self.merges.late_merges,
+            receiving=self.backlog.poller.list_receiving(),
             surging_names=self.reporter.surging_names,
         )
 

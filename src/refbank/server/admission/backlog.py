@@ -159,6 +159,7 @@ class Backlog:
             node_count=self._count_machines(part_type),
             least_other_seconds=sum(least for least, _ in others),
             other_seconds=sum(largest for _, largest in others),
+            import_seconds=self.poller.import_seconds,
         )
 
     def estimate_seconds(self, part_type: PartType, tail: Tail) -> list[float]:
@@ -224,6 +225,15 @@ class Backlog:
         costs = self._get_costs(archive.part_type)
         return await costs.sample_candidate(archive, self.workers, upload, vectors)
 
+    def _create_refusal(self, name: str, verdict: AdmissionDecision) -> OverloadedError:
+        """A running sample may lift the refusal, which is then no pause that starts the merge."""
+        if sampling := self._samplings.tasks.get(f"sampling of {name}"):
+            self.poller.waiting_counts[name] += 1
+            sampling.add_done_callback(lambda _: self.poller.waiting_counts.subtract([name]))
+        return OverloadedError(
+            f"the merge backlog of part_type={name!r} would have {verdict.refusal}; retry later"
+        )
+
     def check_admission(self, archive: Archive, station_id: str, row_count: int) -> None:
         """Raise OverloadedError if sending the vectors of such an upload would be in vain."""
         _check_space(archive, row_count)
@@ -231,7 +241,7 @@ class Backlog:
             return
         verdict = self._decide_admission(archive, PendingUpload(station_id, row_count))
         if verdict.refusal and not verdict.needs_sample:
-            raise _create_refusal(archive.name, verdict)
+            raise self._create_refusal(archive.name, verdict)
 
     async def admit_upload(
         self,
@@ -270,7 +280,7 @@ class Backlog:
                 f"{MAX_UPLOAD_SECONDS:.0f} s, so check the features or split it"
             )
         if verdict.refusal:
-            raise _create_refusal(name, verdict)
+            raise self._create_refusal(name, verdict)
         costs, now = self._get_costs(archive.part_type), time.monotonic()
         costs.reserve_upload(contribution_id, upload, now)
         costs.renew_allowance(len(vectors), self._create_group_context(archive.part_type), now)
@@ -282,9 +292,3 @@ def _check_space(archive: Archive, row_count: int) -> None:
     # A query for an impossible upload must not make the node report a full disk.
     row_count = min(row_count, MAX_CONTRIBUTION_BYTES // (4 * part_type.dimension))
     archive.space.check_space(part_type, 4 * part_type.dimension * row_count, row_count)
-
-
-def _create_refusal(name: str, verdict: AdmissionDecision) -> OverloadedError:
-    return OverloadedError(
-        f"the merge backlog of part_type={name!r} would have {verdict.refusal}; retry later"
-    )

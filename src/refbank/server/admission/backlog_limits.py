@@ -24,6 +24,9 @@ from refbank.banks.costs import (
 from refbank.protocol.messages import PartType
 
 MAX_BACKLOG_AGE_SECONDS = 400.0
+# A merge may wait this long for the end of an import, and this long for an upload in transit. The
+# limits below allow for a wait of _ASSUMED_WAIT_SECONDS, and shrink with a longer one.
+MAX_IMPORT_SECONDS, MAX_RECEIVING_SECONDS, _ASSUMED_WAIT_SECONDS = 180.0, 30.0, 60.0
 # One station's limit is below that of all, so that its uploads leave room for the others.
 _MAX_SECONDS, _MAX_STATION_SECONDS = 420.0, 300.0
 _MAX_BYTES, _MAX_STATION_BYTES = 12 * 2**30, 3 * 2**30
@@ -67,6 +70,13 @@ class MergeContext:
     least_other_seconds: float = 0.0
     vector_count: int = 0  # of the history
     version_seconds: float = 0.0  # the fixed cost
+    import_seconds: float = 0.0  # the longest time for which a merge of the group has awaited one
+
+    @property
+    def delay_seconds(self) -> float:
+        """Return by how much a merge may start later than the limits assume."""
+        wait_seconds = min(self.import_seconds + MAX_RECEIVING_SECONDS, MAX_IMPORT_SECONDS)
+        return max(wait_seconds - _ASSUMED_WAIT_SECONDS, 0.0)
 
     def may_rescore_much(self, row_count: int) -> bool:
         """Return whether the entering share of `row_count` new rows is worth a search."""
@@ -76,7 +86,9 @@ class MergeContext:
 
     def compute_share_seconds(self, other_seconds: float) -> float:
         """Return how long this part type's merge may be, if the others' take `other_seconds`."""
-        free_seconds = max(self.node_count * _MAX_NODE_SECONDS - other_seconds, 0.0)
+        free_seconds = max(
+            self.node_count * (_MAX_NODE_SECONDS - self.delay_seconds) - other_seconds, 0.0
+        )
         if other_seconds > self.node_count * _NEGLIGIBLE_OTHER_SECONDS:
             return free_seconds * _MAX_FREE_RATIO / (1 + _MAX_FREE_RATIO)
         return np.inf
@@ -183,7 +195,11 @@ class PendingUploads:
             own = f"station_id={upload.station_id!r}"
             limits = [
                 ("s since its oldest entry", context.age_seconds, MAX_BACKLOG_AGE_SECONDS),
-                ("s of merging", station_seconds.sum() - excess_seconds, _MAX_SECONDS),
+                (
+                    "s of merging",
+                    station_seconds.sum() - excess_seconds,
+                    _MAX_SECONDS - context.delay_seconds / 2,  # A failed merge runs twice.
+                ),
                 (
                     "s of merging beside other part types",
                     total_seconds + context.removal_seconds + context.version_seconds,

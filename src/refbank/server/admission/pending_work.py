@@ -3,10 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import msgspec
@@ -25,6 +26,7 @@ _MAX_POLLED_PART_TYPE_COUNT = 8  # with more, reading the two prefixes is cheape
 _TAIL_BATCH_SIZE = 32  # tails in one read
 _MAX_REREAD_ENTRY_COUNT = 64  # Of a longer tail, only the new entries are read.
 _SCANNED_ENTRIES_PER_SECOND = 1500  # by the store, which must find those
+_MIN_LARGE_BYTES, _MIN_LARGE_SHARE = 2**24, 1 / 8  # of a tail's rows; the second of the bank's
 
 
 @dataclass
@@ -49,6 +51,10 @@ class PendingWork:
     lease_changed_at: float = field(default_factory=time.monotonic)
     predates_node: bool = False  # It was pending at this process's first poll, for an unknown time.
     late_since: float = math.inf  # of the lease's holder, while this node could be faster
+    is_large: bool = False  # Its merge costs more than loading the bank on another node.
+    is_import: bool = False  # Its uploads at least double the bank, and have not yet filled it.
+    import_seconds: float = 0.0  # for which it was an import without a merger
+    is_receiving: bool = False  # A node of the group has one of its uploads in transit.
 
     @property
     def merger_id(self) -> str | None:
@@ -86,6 +92,9 @@ class PendingPoller:
         self._coordinator, self._catalog = coordinator, coordinator.catalog
         self.pending: dict[str, PendingWork] = {}
         self.waiting_counts: Counter[str] = Counter()  # of the uploads that wait for a sample
+        self.transit_counts: Counter[str] = Counter()  # of this node's large running uploads
+        self.receiving: frozenset[str] = frozenset()  # of all nodes of the group; see NodeState
+        self.import_seconds = 0.0  # the largest among `pending`
         self._idle_poll_due_at, self._has_polled = 0.0, False
         self._names: set[str] = set()  # of the group's part types among `_part_types`
         self._part_types: object = None
@@ -93,6 +102,37 @@ class PendingPoller:
     def expect_work(self) -> None:
         """Do not skip the next poll, although no work is pending."""
         self._idle_poll_due_at = 0.0
+
+    def list_receiving(self) -> frozenset[str]:
+        """Return the part types for this node's state."""
+        return frozenset(+self.transit_counts + self.waiting_counts)
+
+    @contextlib.contextmanager
+    def track_upload(self, name: str) -> Iterator[None]:
+        self.transit_counts[name] += 1
+        try:
+            yield
+        finally:
+            self.transit_counts -= Counter([name])
+
+    def update_receiving(self) -> None:
+        """Call it before each poll."""
+        peers = self._coordinator.peers
+        others = (m for m in self._catalog.list_group(peers.member.group) if m != peers.member)
+        states = filter(None, map(peers.get_state, others))
+        self.receiving = self.list_receiving().union(*(state.receiving for state in states))
+
+    def _classify_work(self, name: str, work: PendingWork, now: float) -> None:
+        part_type, head = self._catalog.part_types.get(name), self._catalog.heads.get(name)
+        new_count, bank_count = work.tail.row_count, head.row_count if head else 0
+        work.is_receiving = name in self.receiving
+        work.is_large = work.is_import = False
+        if part_type and new_count and 4 * part_type.dimension * new_count >= _MIN_LARGE_BYTES:
+            work.is_large = new_count > _MIN_LARGE_SHARE * bank_count
+            is_filling = bank_count < new_count < part_type.capacity - bank_count
+            work.is_import = is_filling and not work.tail.list_removals()
+        if work.is_import and work.lease is None:
+            work.import_seconds = now - work.first_seen_at
 
     def _list_polled_keys(self) -> list[str]:
         if (part_types := self._catalog.part_types) is not self._part_types:
@@ -136,8 +176,7 @@ class PendingPoller:
             head, work = self._catalog.heads.get(name), self.pending.get(name)
             if work is None or work.head_version != (head.version if head else 0):
                 work = PendingWork(head.version if head else 0, predates_node=not self._has_polled)
-            # Uploads that wait for a sample are not a pause, after which a merge would start.
-            if work.revision != revision or self.waiting_counts[name]:
+            if work.revision != revision:
                 work.revision, work.changed_at = revision, now
             if work.lease != (lease := result.records.get(keys.LEASES + name)):
                 work.lease, work.lease_changed_at = lease, now
@@ -148,8 +187,10 @@ class PendingPoller:
             pending[name] = work
         for start in range(0, len(outdated), _TAIL_BATCH_SIZE):
             await self._read_tails(outdated[start : start + _TAIL_BATCH_SIZE])
-        for work in pending.values():
+        for name, work in pending.items():
+            self._classify_work(name, work, now)
             if work.tail_revision == work.revision and not work.tail.contributions:
                 # Removals and resizes yield to an upload, however long they have run.
                 work.waiting_since = now
         self.pending, self._has_polled = pending, True
+        self.import_seconds = max((work.import_seconds for work in pending.values()), default=0.0)

@@ -47,6 +47,7 @@ from refbank.server.node import Node
 MAX_UPLOAD_BYTES = MAX_CONTRIBUTION_BYTES + MAX_HEADER_BYTES
 QUEUED_PATHS = (PART_TYPE + "/contributions", PART_TYPE + "/admission")
 _STAGED_PATH = "/internal/staged-upload"
+_MIN_TRACKED_BYTES = 2**21  # A smaller upload ends before a heartbeat could report it.
 _STALL_SECONDS = 60.0  # A piece holds no memory, so it needs no minimum rate.
 
 
@@ -78,6 +79,13 @@ class UploadApi:
             create_batch_endpoint(self._node),
         ]
 
+    def _track_upload(
+        self, request: web.Request, size_bytes: int
+    ) -> contextlib.AbstractContextManager[None]:
+        if size_bytes < _MIN_TRACKED_BYTES:
+            return contextlib.nullcontext()
+        return self._node.backlog.poller.track_upload(request.match_info["part_type"])
+
     async def stage_piece(self, request: web.Request) -> web.Response:
         query = parse_parameters(request.query, PieceQuery)
         size_bytes, offset = _check_upload_size(query.upload_id), query.offset
@@ -86,11 +94,12 @@ class UploadApi:
             (request[CREDENTIAL_KEY].credential_id, query.upload_id)
         )
         send_continue(request)
-        while chunk := await _read_chunk(request):
-            if offset + len(chunk) > size_bytes:
-                raise InvalidInputError(f"the piece ends past the upload's {size_bytes} bytes")
-            await asyncio.to_thread(upload.write_bytes, offset, chunk)
-            offset += len(chunk)
+        with self._track_upload(request, size_bytes):
+            while chunk := await _read_chunk(request):
+                if offset + len(chunk) > size_bytes:
+                    raise InvalidInputError(f"the piece ends past the upload's {size_bytes} bytes")
+                await asyncio.to_thread(upload.write_bytes, offset, chunk)
+                offset += len(chunk)
         url = self._node.peers.member.url
         return create_json_response(
             UploadState(holder_url=url, received_bytes=upload.received_bytes)
@@ -133,6 +142,10 @@ class UploadApi:
         query = parse_parameters(request.query, UploadQuery)
         credential_id = request[CREDENTIAL_KEY].credential_id
         async with contextlib.AsyncExitStack() as stack:
+            size_bytes = parse_upload_size(query.upload_id) if query.upload_id else None
+            stack.enter_context(
+                self._track_upload(request, size_bytes or request.content_length or 0)
+            )
             if query.upload_id is None:
                 body = await read_body(request, MAX_UPLOAD_BYTES)
             else:

@@ -14,6 +14,7 @@ import msgspec
 from blake3 import blake3
 
 from refbank.banks.store import PartTypeStore, list_recent_deltas
+from refbank.banks.tasks import Leaf
 from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.channels import ChannelState
 from refbank.protocol.ledger import Contribution
@@ -23,6 +24,8 @@ from refbank.protocol.messages import Member, PartType
 from refbank.protocol.records import LedgerRecord, list_live_blobs
 from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.quorum import compute_majority, is_majority
+from refbank.replication.downloads import RemoteBlob, compute_max_blob_bytes
+from refbank.server.archive.assembly import SegmentAssembler
 from refbank.server.archive.chain_walk import ChainWalk
 from refbank.server.archive.collection import MAX_TRACKED_BLOB_COUNT, GarbageCollector
 from refbank.server.archive.disk_account import DiskAccount
@@ -82,6 +85,7 @@ class Archive:
         self.part_type_id = part_type_id or name
         self._catalog, self._peers = coordinator.catalog, coordinator.peers
         self.fetcher = BlobFetcher(name, store.blobs, coordinator, downloader)
+        self.assembler, self._downloader = SegmentAssembler(store), downloader
         self.batches = batches or StoreBatches(coordinator)
         self.space = space or DiskAccount(store.directory.parent, coordinator)
         self.copies = EntryCopies(store.directory)
@@ -159,6 +163,30 @@ class Archive:
             self.part_type, byte_count, 0 if is_counted else request.row_count
         )
 
+    async def assemble_segments(
+        self, digests: Sequence[str], leaves: Sequence[Leaf], source_id: str
+    ) -> None:
+        """Try to make a draft's `digests` from local rows, and from ranges of the source's copy."""
+        source = self._catalog.members.get(source_id)
+        if not (source and leaves and (missing := await self.fetcher.find_missing_blobs(digests))):
+            return
+        excluded = source, self._peers.member
+        other_urls = [m.url for m in self.list_group() if m not in excluded]
+
+        def open_remote(digest: str) -> RemoteBlob:
+            return RemoteBlob(
+                self._downloader.transport,
+                source.url,
+                f"/internal/part-types/{self.name}/blobs/{digest}",
+                compute_max_blob_bytes(self.part_type, self.store.blobs, ""),
+                other_urls=other_urls,
+                rates=self._downloader.rates,
+            )
+
+        with contextlib.suppress(MissingBlobError):
+            await self.fetcher.fetch_blobs([leaf.blob for leaf in leaves], source_id)
+            await self.assembler.assemble_segments(self.part_type, missing, leaves, open_remote)
+
     async def store_blobs(
         self, request: StoreRequest, content: bytes | None = None, *, is_small: bool = False
     ) -> None:
@@ -174,6 +202,7 @@ class Archive:
         if request.entries:
             self.notify_append()
         await self.collector.protect_blobs(request.digests, request.head_version)
+        await self.assemble_segments(request.segments, request.leaves, request.source_id)
         write = DiskWrite(request.digests, request.entries, content)
         write_to_disk = functools.partial(self.batches.write_to_disk, self.store.blobs, write)
         with await self._claim_space(request, content):
@@ -188,7 +217,11 @@ class Archive:
                 await self.fetcher.run_with_blobs(
                     lambda: write_to_disk(is_small=False), request.source_id
                 )
-        if request.source_id != self._peers.member.node_id:
+        if request.segments:
+            sizes = map(self.store.blobs.measure_loose_blob, request.segments)
+            byte_count = await asyncio.to_thread(sum, filter(None, sizes))
+            self.space.record_draft(self.name, request.head_version, byte_count)
+        if request.source_id != self._peers.member.node_id and not request.is_prefetch:
             self.collector.record_confirmation(request.digests)
         if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
             raise UnavailableError("the node is still catching up")
@@ -235,16 +268,29 @@ class Archive:
         )
 
     async def replicate_blobs(
-        self, digests: Sequence[str], head_version: int, *, wait_for_all: bool
+        self,
+        digests: Sequence[str],
+        head_version: int,
+        *,
+        wait_for_all: bool,
+        segments: Sequence[str] = (),
+        leaves: Sequence[Leaf] = (),
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
+
+        `segments` and `leaves` are as in StoreRequest.
 
         Return that majority's DISK_RESETS keys. An acknowledgement or a commit must require the
         revisions that these keys had before this call, because a node that loses its disk
         meanwhile refetches only what is already in the ledger.
         """
-        own_id = self._peers.member.node_id
-        request = StoreRequest(digests=list(digests), source_id=own_id, head_version=head_version)
+        request = StoreRequest(
+            digests=list(digests),
+            source_id=self._peers.member.node_id,
+            head_version=head_version,
+            segments=list(segments),
+            leaves=list(leaves),
+        )
         return await self._store_on_majority(
             request, None, wait_for_all=wait_for_all, is_small=False
         )

@@ -12,6 +12,7 @@ from collections import Counter
 
 import msgspec
 
+from refbank.banks.tasks import Leaf
 from refbank.batching import Batcher, Call, ThreadBatcher
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.messages import Member
@@ -44,6 +45,11 @@ class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
     is_upload: bool = False
     byte_count: int = 0
     row_count: int = 0
+    # A draft's large new segments among `digests`, and the unpublished contributions from which a
+    # node can assemble them. Release 0.6.0 ignores both, and downloads the segments.
+    segments: list[str] = []
+    leaves: list[Leaf] = []
+    is_prefetch: bool = False  # No majority counts this copy.
 
 
 class BatchedRequest(msgspec.Struct, frozen=True):

@@ -5,13 +5,27 @@ from __future__ import annotations
 from collections import defaultdict
 
 from refbank.protocol.ledger import Receipt
+from refbank.protocol.messages import PartType
 from refbank.server.admission.backlog import Backlog
 from refbank.server.admission.pending_work import PendingWork
 from refbank.server.ledger.tail import Tail
-from refbank.server.merging.decisions import LEASE_SECONDS, Inflow
+from refbank.server.merging.decisions import LEASE_SECONDS, Inflow, compute_batch_end
 from refbank.server.merging.drafts import DraftBuilder
 
 POLL_SECONDS = 1.0
+
+
+def compute_work_batch_end(
+    part_type: PartType, work: PendingWork, is_flooded: bool = False
+) -> float:
+    return compute_batch_end(
+        4 * part_type.dimension * work.tail.row_count,
+        work.first_seen_at,
+        work.changed_at,
+        is_flooded,
+        is_import=work.is_import,
+        is_receiving=work.is_receiving,
+    )
 
 
 class BacklogView:
@@ -48,6 +62,7 @@ class BacklogView:
             started_at,
             work.changed_at,
             work.first_seen_at,
+            work.is_receiving,
         )
 
     def is_blocking_other_part_type(self, now: float) -> bool:

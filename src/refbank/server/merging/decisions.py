@@ -11,7 +11,9 @@ from dataclasses import dataclass
 
 import msgspec
 
+from refbank.lateness import MAX_SLOWDOWN
 from refbank.quorum import is_majority
+from refbank.server.admission.backlog_limits import MAX_IMPORT_SECONDS, MAX_RECEIVING_SECONDS
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_channel_state
 from refbank.server.ledger.side_tables import uses_side_tables
@@ -48,6 +50,7 @@ _MAX_UNPROFITABLE_RESTART_COUNT = 3
 
 _MAX_PROJECTED_AGE_SECONDS = 600.0  # of the oldest entry when a starved merge would end
 _MAX_STARVED_AGE_SECONDS = 180.0  # whatever the estimate says
+_MAX_UNCONTESTED_SECONDS = 120.0
 _DEADLINE_SECONDS, _PUBLICATION_SECONDS = 900.0, 60.0  # P5, and its part after the merge
 # Shares of a node's CPU time. Merges that need more than the first take time from scoring.
 _MAX_UNPROTECTED_SHARE = 0.7
@@ -97,16 +100,27 @@ def detect_flood(backlogs: Iterable[tuple[int, int, float]]) -> bool:
 
 
 def compute_batch_end(
-    pending_bytes: int, first_seen_at: float, changed_at: float, is_flooded: bool = False
+    pending_bytes: int,
+    first_seen_at: float,
+    changed_at: float,
+    is_flooded: bool = False,
+    *,
+    is_import: bool = False,
+    is_receiving: bool = False,
 ) -> float:
     """Return when to merge: after a pause in the uploads, or a wait that grows with their size.
 
-    In a flood, each early version of a busy part type would cost rounds and lock its tail.
+    In a flood, each early version of a busy part type would cost rounds and lock its tail. Each
+    early version of an import would write and send the whole bank. The last two arguments are as in
+    PendingWork.
     """
-    batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, _MAX_STEADY_BATCH_SECONDS)
+    max_seconds = MAX_IMPORT_SECONDS if is_import else _MAX_STEADY_BATCH_SECONDS
+    batch_seconds = min(1.0 + pending_bytes / _BATCH_BYTES_PER_SECOND, max_seconds)
     if is_flooded:
-        batch_seconds = _MAX_BATCH_SECONDS
+        batch_seconds = MAX_IMPORT_SECONDS if is_import else _MAX_BATCH_SECONDS
     quiet_seconds = min(batch_seconds / 4, _MAX_QUIET_SECONDS)
+    if is_receiving:
+        quiet_seconds = MAX_RECEIVING_SECONDS
     return min(first_seen_at + batch_seconds, changed_at + quiet_seconds)
 
 
@@ -148,6 +162,15 @@ def is_deadline_at_risk(age_seconds: float, remaining_seconds: float, speed: flo
     """
     is_at_risk = remaining_seconds > speed * (_MAX_PROJECTED_AGE_SECONDS - age_seconds)
     return is_at_risk or age_seconds > _MAX_STARVED_AGE_SECONDS
+
+
+def could_lose_race(speed: float, fraction: float, running_seconds: float) -> bool:
+    """Return whether a node with half of its cores idle should repeat a starved merge.
+
+    That has the share `speed` of its node, and has done `fraction` of its work. Both are rough, so
+    a long merge is always repeated.
+    """
+    return MAX_SLOWDOWN * speed < 1 - fraction or running_seconds > _MAX_UNCONTESTED_SECONDS
 
 
 def compute_required_share(age_seconds: float, remaining_seconds: float) -> float:
@@ -207,6 +230,7 @@ class Inflow:
     started_at: float
     changed_at: float
     first_seen_at: float  # of the version's oldest entry
+    is_receiving: bool = False  # as in PendingWork
 
     def is_burst(self, now: float) -> bool:
         """Return whether the next round should wait for further uploads.
@@ -214,9 +238,10 @@ class Inflow:
         Each large round writes the whole bank, and the next one evicts much of it again.
         """
         seconds = max(now - self.started_at, _MIN_CANCELLED_ROUND_SECONDS)
+        quiet_seconds = MAX_RECEIVING_SECONDS if self.is_receiving else _MAX_QUIET_SECONDS
         return (
             self.byte_count > _FLOOD_BYTES_PER_SECOND * seconds
-            and now < self.changed_at + _MAX_QUIET_SECONDS
+            and now < self.changed_at + quiet_seconds
             and now < self.first_seen_at + _MAX_BATCH_SECONDS
         )
 

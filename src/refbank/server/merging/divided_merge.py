@@ -5,13 +5,14 @@ from __future__ import annotations
 import contextlib
 import functools
 import logging
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
 
 from refbank.banks.disk_space import estimate_base_bytes
-from refbank.banks.subtasks import DraftProgress, Subtask, SubtaskResult
-from refbank.banks.tasks import TaskTree
+from refbank.banks.subtasks import DraftProgress, NewBase, Subtask, SubtaskResult
+from refbank.banks.tasks import Leaf, TaskTree
 from refbank.errors import RefbankError, UnavailableError
 from refbank.formats import DECODE_ERRORS
 from refbank.protocol.manifests import Manifest
@@ -53,6 +54,7 @@ class DividedMerge:
             min_divided_seconds = _MIN_WORK_PER_START * (_WORKER_START_SECONDS + load_seconds)
         self._group = TaskGroup(self._list_helpers, min_divided_seconds, tracker.record_remote_work)
         self._subtasks: Batch[bytes] = self._group.start_batch(0, None)
+        self.list_leaves: Callable[[], list[Leaf]] = list  # the draft's unpublished contributions
 
     def close(self) -> None:
         self._group.close()
@@ -140,26 +142,38 @@ class DividedMerge:
             raise UnavailableError(f"the subtask's result is malformed: {error}") from error
         if not result.answers(request.subtask):
             raise UnavailableError("the subtask's result does not match its checksum")
-        for receiver in self._list_helpers() if result.blobs else ():
-            if receiver != member:
-                copying = self._copy_bases(result.blobs, member, receiver)
-                start_background_task(copying, "copying new bases")
-        await self._fetch_outputs(member, result.blobs)
+        if result.blobs:
+            self._start_copies(result.blobs, member)
+            await self._archive.collector.protect_blobs(result.blobs, self._head_version)
+            await self._archive.assemble_segments(result.blobs, self.list_leaves(), member.node_id)
+            await self._fetch_outputs(member, result.blobs)
         return result.body
 
-    async def _copy_bases(self, digests: list[str], source: Member, receiver: Member) -> None:
-        """The draft's replication would otherwise send every base over the merger's link."""
+    def _start_copies(self, digests: list[str], source: Member) -> None:
+        """Have the group copy new bases from their builder, while the draft's other steps run."""
         request = StoreRequest(
             digests=digests,
             source_id=source.node_id,
             head_version=self._head_version,
             part_type_id=self._archive.part_type_id,
+            segments=digests,
+            leaves=self.list_leaves(),
+            is_prefetch=True,
         )
-        with contextlib.suppress(RefbankError):
-            await self._call_helper(receiver, "blobs", message=request)
+
+        async def copy_bases(receiver: Member) -> None:
+            with contextlib.suppress(RefbankError):  # The draft's replication repeats it.
+                await self._call_helper(receiver, "blobs", message=request)
+
+        for receiver in self._list_helpers():
+            if receiver != source:
+                start_background_task(copy_bases(receiver), "copying new bases")
 
     async def answer_worker(self, request: GroupRequest) -> GroupAnswer:
         """Serve the `WorkerGroup` of the worker that builds the draft."""
+        if isinstance(request, NewBase):
+            self._start_copies([request.digest], self._peers.member)
+            return None
         if isinstance(request, DraftProgress):
             self._tracker.record_draft(request, self._archive.part_type.capacity)
             return None

@@ -4,13 +4,15 @@ from __future__ import annotations
 
 import contextlib
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from refbank.banks.compaction import MAX_DELTA_FRACTION, Compaction
 from refbank.banks.disk_space import InsufficientSpaceError
-from refbank.banks.tasks import plan_merge_tasks
+from refbank.banks.tasks import Leaf, create_leaves, plan_merge_tasks
 from refbank.banks.version_numbers import compute_unused_vector_id
 from refbank.failpoints import trigger_failpoint, wait_at_failpoint
+from refbank.protocol.ledger import Contribution
 from refbank.protocol.manifests import Manifest
 from refbank.server.archive.archive import Archive
 from refbank.server.cluster.catalog import Head
@@ -56,11 +58,18 @@ class DraftBuilder:
         self.draft: Manifest | None = None  # of the last round; before that, the head's manifest
         self.merged = Tail()  # what `draft` lists, and the removals that its budget has postponed
         self.duplicate_radius = 0.0  # the largest `residual_radius` of a duplicate upload
+        self._head_next_vector_id = 0
 
     async def load_head(self) -> None:
         await self.archive.catch_up(self.head)
         self.draft = await self.archive.read_manifest(self.head.digest) if self.head else None
         self.compaction = self.archive.compaction.get_stored(self.draft)
+        self._head_next_vector_id = self.draft.next_vector_id if self.draft else 0
+
+    def list_leaves(self, added: Sequence[Contribution] = ()) -> list[Leaf]:
+        """Return the unpublished contributions of `draft`, followed by `added`."""
+        first_vector_id = max(self._head_next_vector_id, self._min_vector_id)
+        return create_leaves([*self.merged.contributions, *added], first_vector_id)
 
     @property
     def _min_vector_id(self) -> int:
@@ -110,6 +119,7 @@ class DraftBuilder:
         """Return `base` with `new` applied. With `recompute`, the whole history is scored again."""
         archive, services = self.archive, self.services
         merge = DividedMerge(services.tree_runner, archive, base, self.head_version, self.tracker)
+        merge.list_leaves = lambda: self.list_leaves(new.contributions)
         with contextlib.closing(merge):
             task_outputs = [] if recompute else await self._run_tree(merge, new, base)
             self.tracker.log_step("ran the merge tree", row_count=new.row_count)

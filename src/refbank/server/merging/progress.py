@@ -13,7 +13,11 @@ from msgspec.structs import replace
 from refbank.banks.subtasks import DraftProgress
 from refbank.lateness import GRACE_SECONDS, Deadline
 from refbank.protocol.ledger import MergeProgress
-from refbank.server.merging.decisions import compute_required_share, is_deadline_at_risk
+from refbank.server.merging.decisions import (
+    compute_required_share,
+    could_lose_race,
+    is_deadline_at_risk,
+)
 from refbank.server.workers.cpu_usage import CpuSample
 
 # The fraction at which each step starts.
@@ -50,7 +54,7 @@ class MergeTracker:
     def __init__(self, part_type: str) -> None:
         self._part_type, self.version = part_type, 0
         self.progress = MergeProgress()
-        self._step_started_at = time.monotonic()
+        self._started_at = self._step_started_at = time.monotonic()
         self._deadline = Deadline(self._step_started_at)
         self._blocking_deadline = Deadline(self._step_started_at)  # Waits for a core count as work.
         self._starved_at = -math.inf  # of the last sample, if that was starved
@@ -67,6 +71,15 @@ class MergeTracker:
         """A lag from a lack of CPU time counts only while that lack continues."""
         deadline = self._deadline if self.is_starved else self._blocking_deadline
         return deadline.is_late(time.monotonic())
+
+    @property
+    def needs_second_merger(self) -> bool:
+        """A second merger starts from the beginning, so it cannot overtake every late one."""
+        running_seconds = time.monotonic() - self._started_at
+        return self.is_late and (
+            not self.is_starved
+            or could_lose_race(self._speed, self.progress.fraction, running_seconds)
+        )
 
     @property
     def is_starved(self) -> bool:

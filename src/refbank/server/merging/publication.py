@@ -17,13 +17,15 @@ from refbank.lateness import EXPECTED_BYTES_PER_SECOND
 from refbank.protocol.manifests import Manifest
 from refbank.server.admission.backlog import Backlog
 from refbank.server.archive.archive import Archive
+from refbank.server.archive.assembly import MIN_ASSEMBLED_BYTES
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_first_version, decode_head, decode_part_type
+from refbank.server.concurrency import start_background_task
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
 from refbank.server.ledger.tail import Tail, decode_priorities
 from refbank.server.merging import decisions
-from refbank.server.merging.backlog_view import POLL_SECONDS, BacklogView
+from refbank.server.merging.backlog_view import POLL_SECONDS, BacklogView, compute_work_batch_end
 from refbank.server.merging.drafts import DraftBuilder, MergeServices
 from refbank.server.merging.leases import Lease, MergeOutdatedError
 from refbank.server.merging.progress import MergeTracker
@@ -159,10 +161,24 @@ class Publication:
             ):
                 await self.lease.unlock_tail()
 
+    def _yield_to_import(self, merged: Tail) -> None:
+        """End a merge that began in a pause of an import. A later one starts on any node."""
+        work = self._view.work
+        if (
+            work
+            and work.is_import
+            and not work.predates_node
+            and work.tail.row_count > 2 * merged.row_count
+            and not self.lease.is_tail_locked
+            and time.monotonic() < compute_work_batch_end(self._builder.part_type, work)
+        ):
+            raise MergeOutdatedError(f"the import of part_type={self._name!r} has continued")
+
     async def _wait_for_burst_end(self, started_at: float) -> bool:
         """Return whether it has waited. The unmerged uploads have arrived since `started_at`."""
         has_waited, called_at = False, time.monotonic()
         while not self.lease.is_tail_locked:
+            self._yield_to_import(self._builder.merged)
             inflow = self._view.measure_inflow(self._builder.merged, started_at)
             if inflow is None or not inflow.is_burst(time.monotonic()):
                 break
@@ -181,6 +197,8 @@ class Publication:
             if (draft := await self._run_round(snapshot)) is None:
                 self._progress = replace(progress, restart_count=progress.restart_count + 1)
                 await self._wait_for_burst_end(progress.round_started_at)
+                if not (self.lease.is_held or self._progress.round_count):  # It has no lead.
+                    raise MergeOutdatedError(f"another node merges part_type={self._name!r}")
                 should_lock = False
             else:
                 self.tracker.log_step("built a draft")
@@ -229,6 +247,7 @@ class Publication:
                     if decisions.should_restart(progress, saved, kept, now):
                         self.tracker.log_step("cancelled a merge of retracted contributions")
                         return None
+                self._yield_to_import(tail)
                 inflow = self._view.measure_inflow(tail, progress.round_started_at)
                 if inflow and inflow.should_cancel_round(now) and not self._resize.is_running:
                     self.tracker.log_step("cancelled a round that began before the end of a burst")
@@ -277,20 +296,39 @@ class Publication:
             builder.compaction.list_blobs() if builder.compaction else ()
         )
         new_digests = set(draft.list_blobs()) - self._replicated_digests
-        sizes = await asyncio.to_thread(lambda: list(map(blobs.measure_loose_blob, new_digests)))
-        tracker.start_step("replicating", sum(filter(None, sizes)) / EXPECTED_BYTES_PER_SECOND)
-        reset_keys = await self._archive.replicate_blobs(
-            [*draft.list_blobs(), *builder.merged.list_blobs()],
-            builder.head_version,
-            wait_for_all=True,
+        sizes = await asyncio.to_thread(
+            lambda: {digest: blobs.measure_loose_blob(digest) or 0 for digest in new_digests}
         )
-        self._replicated_digests |= new_digests
-        tracker.log_step("replicated a draft")
-        trigger_failpoint("publish-after-replication")
-        # Another merger would wait for the same replicas, which download from any node.
-        tracker.start_step("loading")
-        with tracker.suspend_deadline():
-            await self._services.placement.stage_version(draft)
+        shard_blobs = (digest for shard in draft.shards for digest in shard.list_blobs())
+        segments = [digest for digest in shard_blobs if sizes.get(digest, 0) >= MIN_ASSEMBLED_BYTES]
+        tracker.start_step("replicating", sum(sizes.values()) / EXPECTED_BYTES_PER_SECOND)
+        placement, staging = self._services.placement, None
+        # A replica in the group would download what its node is about to assemble.
+        if segments and placement.get_replicas(self._name, draft).keys().isdisjoint(
+            self._archive.list_group()
+        ):
+            staging = start_background_task(placement.stage_version(draft), "staging")
+        try:
+            reset_keys = await self._archive.replicate_blobs(
+                [*draft.list_blobs(), *builder.merged.list_blobs()],
+                builder.head_version,
+                wait_for_all=True,
+                segments=segments,
+                leaves=builder.list_leaves() if segments else (),
+            )
+            self._replicated_digests |= new_digests
+            tracker.log_step("replicated a draft")
+            trigger_failpoint("publish-after-replication")
+            # Another merger would wait for the same replicas, which download from any node.
+            tracker.start_step("loading")
+            with tracker.suspend_deadline():
+                if staging is not None:
+                    await asyncio.wait([staging])
+                if staging is None or staging.exception():  # Its only source may have failed.
+                    await placement.stage_version(draft)
+        finally:
+            if staging is not None:
+                staging.cancel()
         tracker.log_step("staged a draft")
         trigger_failpoint("publish-after-staging")
         return reset_keys

@@ -8,11 +8,12 @@ import functools
 import logging
 import math
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 
 from refbank.errors import RefbankError
 from refbank.failpoints import trigger_failpoint
+from refbank.lateness import GRACE_SECONDS
 from refbank.protocol.ledger import MergeProgress
 from refbank.protocol.messages import Member, PartType
 from refbank.server.admission.backlog import Backlog
@@ -24,6 +25,7 @@ from refbank.server.cluster.peers import rank_members
 from refbank.server.cluster.witness_wait import WitnessWait
 from refbank.server.concurrency import SingleFlight
 from refbank.server.disk_monitor import DiskMonitor
+from refbank.server.merging.backlog_view import compute_work_batch_end
 from refbank.server.merging.decisions import (
     LeaseView,
     LockedRound,
@@ -73,6 +75,7 @@ class MergeScheduler:
         self._queue: deque[tuple[str, PendingWork]] = deque()  # not considered since the last poll
         self._lacks_memory = False  # for a merge that was ahead in that queue
         self._loads: dict[str | None, float] = {}  # as of the last poll
+        self._large_counts: Counter[str | None] = Counter()  # of the large merges, likewise
         self._small_starts: dict[str, float] = {}  # the times of the running ones, by part type
         self._large_started_at, self._append_count = -math.inf, 0
         self.late_merges: dict[str, bool] = {}  # see NodeState
@@ -121,7 +124,7 @@ class MergeScheduler:
             work.late_since = min(work.late_since, now) if is_late else math.inf
         self._update_scoring_limit()
         trackers = {name: publication.tracker for name, publication in self._publications.items()}
-        late_merges = {name: t.is_starved for name, t in trackers.items() if t.is_late}
+        late_merges = {name: t.is_starved for name, t in trackers.items() if t.needs_second_merger}
         if late_merges != self.late_merges:
             self.late_merges = late_merges
             self._peers.own_state_changed.notify()
@@ -141,11 +144,10 @@ class MergeScheduler:
             is_lone and head and abs(time.time() - head.published_at) > _IDLE_PART_TYPE_SECONDS
         ):
             return work.first_seen_at
-        if self._get_steady_round(part_type.name, work):
-            pending_bytes = 0  # The uploads that have waited for the lock are no sign of a burst.
-        return compute_batch_end(
-            pending_bytes, work.first_seen_at, work.changed_at, self._is_flooded
-        )
+        if self._get_steady_round(part_type.name, work) and not work.is_import:
+            # The uploads that have waited for the lock are no sign of a burst.
+            return compute_batch_end(0, work.first_seen_at, work.changed_at, self._is_flooded)
+        return compute_work_batch_end(part_type, work, self._is_flooded)
 
     def _should_start(self, name: str, work: PendingWork, loads: dict[str | None, float]) -> bool:
         part_type = self._catalog.part_types.get(name)
@@ -159,8 +161,13 @@ class MergeScheduler:
         ranked = rank_members(self._peers.list_writable(group), name)
         preferred = self._peers.list_preferred(group)
         # Admission assumes that long merges are spread over the nodes.
+        counts = self._large_counts if work.is_large else Counter()
         ranked.sort(
-            key=lambda m: (m not in preferred, loads.get(m.node_id, 0.0) // _LOAD_STEP_SECONDS)
+            key=lambda m: (
+                m not in preferred,
+                counts[m.node_id],
+                loads.get(m.node_id, 0.0) // _LOAD_STEP_SECONDS,
+            )
         )
         view = LeaseView(
             node_id=self._peers.member.node_id,
@@ -215,10 +222,13 @@ class MergeScheduler:
     async def start_merges(self) -> None:
         """Call it every POLL_INTERVAL_SECONDS, and when `Archives.appended` is notified."""
         append_count, self._append_count = self._append_count, self._archives.appended.count
+        self._backlog.poller.update_receiving()
         try:
             await self._backlog.poller.poll_backlog(expects_entry=append_count < self._append_count)
         finally:  # A node with a slow link may fail to poll.
             self._update_lateness()
+        if self._backlog.poller.receiving and not self._services.workers.has_worker:
+            self._merges.start_task("starting a merge worker", self._start_worker)
         if not (pending := self._backlog.pending):
             self._queue.clear()
             return
@@ -230,6 +240,7 @@ class MergeScheduler:
 
         self._queue, self._lacks_memory = deque(sorted(pending.items(), key=compute_turn)), False
         self._loads = self._backlog.estimate_merger_loads() if len(pending) > 1 else {}
+        self._large_counts = Counter(w.merger_id for w in pending.values() if w.is_large)
         now, part_types = time.monotonic(), self._catalog.part_types
         self._is_flooded = detect_flood(
             (
@@ -245,6 +256,10 @@ class MergeScheduler:
         await asyncio.sleep(max(min_seconds, len(pending) / _POLLED_PART_TYPES_PER_SECOND))
         if any(work.lease is None for work in pending.values()):
             self._archives.appended.notify()  # The next poll follows at once.
+
+    async def _start_worker(self) -> None:
+        """A new worker takes seconds to load its kernels, which it can do while uploads arrive."""
+        await self._services.workers.run_function("", "refbank.banks.merging:load_kernels")
 
     async def _fetch_inputs(self, archive: Archive, work: PendingWork) -> None:
         """Without the lease, so that a node with a slow link does not hold up the others."""
@@ -266,6 +281,8 @@ class MergeScheduler:
         # Another node may have published it meanwhile, or another merge have started here.
         if self._backlog.pending.get(name) is not work or not workers.has_memory(name):
             return
+        if starting := self._merges.tasks.get("starting a merge worker"):
+            await asyncio.wait([starting], timeout=GRACE_SECONDS)  # instead of starting another
         lease = Lease(archive.coordinator, name)
         self._lease_tokens[name] = lease.token
         if not await lease.acquire(replaced, is_late):

@@ -51,6 +51,7 @@ class TreeRunner:
         if not (is_own or self._workers.has_spare_worker(archive.name, is_urgent)):
             raise OverloadedError("the node's merge workers are busy")
         await archive.collector.protect_blobs(inputs, request.head_version)
+        await archive.assembler.wait_for_segments(inputs)
         await archive.fetcher.fetch_blobs(inputs, request.source_id)
         call = functools.partial(
             self._workers.run_function,

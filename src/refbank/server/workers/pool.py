@@ -26,6 +26,7 @@ from refbank.server.workers.priority import (
     NICENESS,
     IdlePriority,
     can_leave_idle_priority,
+    restore_priority,
     should_start_idle,
 )
 from refbank.system.cores import count_available_cores
@@ -128,11 +129,16 @@ class _Worker:
         try:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process = psutil.Process(self.process.pid)
-                while idle_seconds < _MAX_BLOCKED_SECONDS and not self.needs_restart(supervisor):
+                while idle_seconds < _MAX_BLOCKED_SECONDS:
                     await asyncio.sleep(1.0)
                     idle_seconds += 1
                     self.partial_paths = self._list_partial_files() or self.partial_paths
                     sample = take_sample()
+                    if self.needs_restart(supervisor) and restore_priority(self.process.pid):
+                        priority.set_idle(False)
+                        self.is_urgent = True
+                    if self.needs_restart(supervisor):
+                        break
                     cpu_seconds = sample.cpu_seconds
                     starved_seconds = starved_seconds + 1 if sample.is_starved else 0
                     if call.is_optional and starved_seconds >= _MAX_OPTIONAL_STARVED_SECONDS:
@@ -151,18 +157,17 @@ class _Worker:
             priority.set_idle(False)
 
     def needs_restart(self, supervisor: CallSupervisor | None) -> bool:
-        """Only root can lower a niceness again."""
+        """Unless `restore_priority` succeeds."""
         return supervisor is not None and supervisor.is_urgent and not self.is_urgent
 
 
-# Of each running call of this process's pools, by whether it is urgent and by process ID.
-_used_core_counts: dict[tuple[bool, int], float] = {}
+_used_core_counts: dict[_Worker, float] = {}  # of each running call of this process's pools
 
 
 def _count_used_cores(worker: _Worker) -> float:
     """Return the cores of the calls with `worker`'s priority. Sharing with them is no lateness:
     admission counts on it, and a restart elsewhere or at a higher priority only repeats work."""
-    return sum(count for key, count in _used_core_counts.items() if key[0] == worker.is_urgent)
+    return sum(count for w, count in _used_core_counts.items() if w.is_urgent == worker.is_urgent)
 
 
 class WorkerPool:
@@ -191,6 +196,10 @@ class WorkerPool:
     @property
     def is_full(self) -> bool:
         return self._slots.locked()
+
+    @property
+    def has_worker(self) -> bool:
+        return bool(self._idle or self._busy)
 
     def _estimate_total_bytes(self, names: Iterable[str]) -> int:
         return sum(size for size in map(self._estimate_bytes, names) if size >= _MIN_COUNTED_BYTES)
@@ -282,13 +291,12 @@ class WorkerPool:
     async def _call_worker(self, worker: _Worker, call: _Call) -> Any:
         def take_sample() -> CpuSample:
             sample = sampler.take_sample()
-            _used_core_counts.pop(key, None)
+            _used_core_counts.pop(worker, None)
             if call.supervisor is not None:
                 call.supervisor.record_sample(sample.exclude_cores(_count_used_cores(worker)))
-            _used_core_counts[key] = sample.used_core_count
+            _used_core_counts[worker] = sample.used_core_count
             return sample
 
-        key = worker.is_urgent, worker.process.pid
         try:
             sampler = CpuSampler(worker.process.pid, self._core_count)
         except psutil.NoSuchProcess as error:
@@ -307,7 +315,7 @@ class WorkerPool:
             raise
         finally:
             watchdog.cancel()
-            _used_core_counts.pop(key, None)
+            _used_core_counts.pop(worker, None)
             self._started_at.pop(worker.process.pid, None)
 
     async def run_function(
@@ -322,8 +330,8 @@ class WorkerPool:
     ) -> Any:
         """Call "module:function" in a worker. Cancellation kills the worker.
 
-        It runs at the normal priority if it `is_urgent`, and starts again at that priority if the
-        part type's supervisor turns urgent.
+        It runs at the normal priority if it `is_urgent`, or once the part type's supervisor turns
+        urgent. Without the privilege to lower a niceness, it then starts again.
         `answer_request` answers the function's calls of `ask_node`. Another node repeats a call
         that `is_optional` if it is late, so it uses only idle cores, and fails without them.
         """

@@ -36,6 +36,19 @@ def can_leave_idle_priority() -> bool:
         return executor.submit(try_round_trip).result()
 
 
+def restore_priority(process_id: int) -> bool:
+    """Give a worker this process's niceness. Return False without root or such an RLIMIT_NICE."""
+    try:
+        niceness = os.getpriority(os.PRIO_PROCESS, 0)
+        for _ in range(2):  # A thread that starts during the first pass inherits the old value.
+            for thread_id in os.listdir(f"/proc/{process_id}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.setpriority(os.PRIO_PROCESS, int(thread_id), niceness)
+    except (AttributeError, OSError):
+        return False
+    return True
+
+
 def should_start_idle(scoring_utilization: float) -> bool:
     """Return whether a call has idle priority before its first sample, which short ones lack."""
     return _MIN_UTILIZATION < scoring_utilization < _MAX_UTILIZATION

@@ -18,17 +18,20 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from refbank.protocol.link_rate import MIN_INTERVAL_SECONDS, LinkRate, LinkSample
+from refbank.protocol.link_rate import (
+    MAX_COMPETING_DELAY_SECONDS,
+    MIN_INTERVAL_SECONDS,
+    LinkRate,
+    LinkSample,
+)
 from refbank.protocol.paced_writes import PacedWriter, WriteQueue
 from refbank.system.sockets import set_optional_option
 
 _IDLE_INTERVAL_SECONDS = 0.05  # while no connection has bytes to send
-_RATE_LIFETIME_SECONDS = 10.0  # without a sample
+_RATE_LIFETIME_SECONDS, _PATH_LIFETIME_SECONDS = 10.0, 300.0  # without a sample
 _MAX_RATE, _UNLIMITED_RATE = 2**31 - 1, -1
 _MAX_WRITE_AHEAD_SECONDS, _LATENESS_HALF_LIFE_SECONDS = 0.5, 1.0
-# Transfers that fit in TCP's window are never seen waiting, but many of them fill a slow link.
-_SMALL_TRANSFER_DELAY_SECONDS = 0.1
-_TCP_INFO = struct.Struct("=16xI4xII36xI48xQ16xII24xQ")
+_TCP_INFO = struct.Struct("=16xI4xII36xI28xI16xQ16xII24xQ")
 
 
 class TcpInfo(NamedTuple):
@@ -38,6 +41,7 @@ class TcpInfo(NamedTuple):
     unacknowledged_segment_count: int
     selectively_acknowledged_count: int
     round_trip_microseconds: int
+    retransmitted_segment_count: int
     acknowledged_bytes: int
     unsent_bytes: int
     min_round_trip_microseconds: int
@@ -46,10 +50,6 @@ class TcpInfo(NamedTuple):
     @property
     def delivered_bytes(self) -> int:
         return self.acknowledged_bytes + self.selectively_acknowledged_count * self.segment_bytes
-
-    @property
-    def queue_seconds(self) -> float:
-        return (self.round_trip_microseconds - self.min_round_trip_microseconds) / 1e6
 
 
 def read_tcp_info(connection: Any) -> TcpInfo | None:
@@ -79,11 +79,12 @@ class _Connection:
 class _Link:
     """The paced connections to one host. They share one rate, which outlives each of them."""
 
-    def __init__(self, info: TcpInfo, now: float) -> None:
-        self.rate = LinkRate(info.min_round_trip_microseconds / 1e6)
-        self.sampled_at = self.updated_at = now  # the latter when `rate` got its last sample
+    def __init__(self, path_seconds: float, segment_bytes: int, now: float) -> None:
+        self.rate = LinkRate(path_seconds)
+        self.created_at = self.sampled_at = now
+        self.updated_at = now  # when `rate` got its last sample
         self.connections: dict[int, _Connection] = {}  # by the socket's id
-        self.queue = WriteQueue(self.rate, info.segment_bytes)
+        self.queue = WriteQueue(self.rate, segment_bytes)
 
     def count_senders(self) -> int:
         return max(sum(connection.is_sending for connection in self.connections.values()), 1)
@@ -97,37 +98,61 @@ class _Link:
         if (connection := self.connections.pop(key, None)) is not None:
             connection.set_rate(math.inf)
 
-    def sample_connections(self, now: float, write_ahead_seconds: float) -> None:
-        delivered_bytes, unsent_bytes, round_trip_seconds = 0, 0, math.inf
-        is_busy, segment_bytes = self.queue.has_waiters(), self.queue.segment_bytes
+    def _list_progress(self) -> list[tuple[TcpInfo, TcpInfo]]:
+        """Return the previous and the current state of each connection that the link limits."""
+        progress = []
         for key, connection in list(self.connections.items()):
             previous, info = connection.info, read_tcp_info(connection.socket)
             if info is None:
                 self.release_connection(key)
                 continue
-            connection.info, self.queue.segment_bytes = info, info.segment_bytes
-            delivered_bytes += (byte_count := info.delivered_bytes - previous.delivered_bytes)
             # A receiver that reads slowly also acknowledges late, which is not the link's delay.
-            is_blocked = info.receiver_limited_microseconds > previous.receiver_limited_microseconds
-            connection.is_sending = info.unsent_bytes > 0 and not is_blocked
-            if not is_blocked:
-                unsent_bytes += info.unsent_bytes
-                is_busy |= info.unsent_bytes > 0 or previous.unsent_bytes > 0
-                if previous.unacknowledged_segment_count:
-                    is_busy |= info.queue_seconds > _SMALL_TRANSFER_DELAY_SECONDS
-                if byte_count > 0:
-                    round_trip_seconds = min(round_trip_seconds, info.round_trip_microseconds / 1e6)
-            if not (
-                connection.is_writing or info.unsent_bytes or info.unacknowledged_segment_count
-            ):
-                self.release_connection(key)
-        if is_busy:
-            seconds, count = now - self.sampled_at, self.count_senders()
-            self.rate.record_sample(
-                LinkSample(
-                    time.time(), seconds, delivered_bytes, round_trip_seconds, count, segment_bytes
+            if info.receiver_limited_microseconds > previous.receiver_limited_microseconds:
+                progress.append(
+                    (
+                        previous._replace(unsent_bytes=0),
+                        info._replace(unsent_bytes=0, round_trip_microseconds=0),
+                    )
                 )
+            else:
+                progress.append((previous, info))
+            connection.info, connection.is_sending = info, progress[-1][1].unsent_bytes > 0
+            has_bytes = info.unsent_bytes or info.unacknowledged_segment_count
+            if not (connection.is_writing or has_bytes):
+                self.release_connection(key)
+        return progress
+
+    def sample_connections(self, now: float, write_ahead_seconds: float) -> None:
+        delivered_bytes = retransmitted_bytes = unsent_bytes = timed_bytes = timed_sum = 0
+        is_busy = self.queue.has_waiters()
+        long_microseconds = 1e6 * (self.rate.path_seconds + MAX_COMPETING_DELAY_SECONDS)
+        for previous, info in self._list_progress():
+            self.queue.segment_bytes = info.segment_bytes
+            byte_count = info.delivered_bytes - previous.delivered_bytes
+            delivered_bytes += byte_count
+            retransmitted_count = (
+                info.retransmitted_segment_count - previous.retransmitted_segment_count
             )
+            retransmitted_bytes += retransmitted_count * info.segment_bytes
+            unsent_bytes += info.unsent_bytes
+            is_busy |= info.unsent_bytes > 0 or previous.unsent_bytes > 0
+            # Transfers that fit in TCP's window never wait, but many of them fill a slow link.
+            if previous.unacknowledged_segment_count:
+                is_busy |= info.round_trip_microseconds > long_microseconds
+            if byte_count > 0 and info.round_trip_microseconds:
+                timed_bytes += byte_count
+                timed_sum += byte_count * info.round_trip_microseconds
+        if is_busy:
+            sample = LinkSample(
+                time.time(),
+                now - self.sampled_at,
+                delivered_bytes,
+                retransmitted_bytes,
+                timed_sum / timed_bytes / 1e6 if timed_bytes else math.inf,
+                self.count_senders(),
+                self.queue.segment_bytes,
+            )
+            self.rate.record_sample(sample)
             self.updated_at = now
         self.sampled_at = now
         self.divide_rate()
@@ -144,15 +169,21 @@ class LinkPacer:
         self._lateness_seconds, self._sampled_at = 0.0, -math.inf
 
     def _activate_link(self, host: str, info: TcpInfo) -> _Link:
+        path_seconds = info.min_round_trip_microseconds / 1e6
         if (link := self._active_links.get(host)) is None:
             link, now = self._links.pop(host, None), time.monotonic()
             if link is None or now - link.updated_at > _RATE_LIFETIME_SECONDS:
-                link = _Link(info, now)
+                previous, link = link, _Link(path_seconds, info.segment_bytes, now)
+                # A connection that opens behind a queue would mistake that for the path.
+                if previous is not None and now - previous.created_at < _PATH_LIFETIME_SECONDS:
+                    link.rate.record_path(previous.rate.path_seconds)
+                    link.created_at = previous.created_at
             link.sampled_at = now
             self._links[host] = self._active_links[host] = link
             oldest_host, oldest = next(iter(self._links.items()))
-            if not oldest.connections and now - oldest.updated_at > _RATE_LIFETIME_SECONDS:
+            if not oldest.connections and now - oldest.updated_at > _PATH_LIFETIME_SECONDS:
                 del self._links[oldest_host]
+        link.rate.record_path(path_seconds)
         return link
 
     def _schedule_samples(self, seconds: float) -> None:

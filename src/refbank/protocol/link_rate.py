@@ -29,6 +29,7 @@ _CYCLE_SECONDS, _COMPETITION_SECONDS, _DRAIN_SECONDS = 2.0, 1.0, 0.2
 _DRAIN_GAIN = 0.88
 _STARVED_SHARE = 0.6  # of the time in which the transfers yield, above which they compete
 _MIN_SHARE = 0.25  # of the link's capacity
+_MAX_LOSS_SHARE = 0.02
 _MIN_SEGMENTS_PER_SECOND = 15
 _INTERVAL_SEGMENT_COUNT, _MAX_INTERVAL_SECONDS = 12, 0.15  # fewer acknowledgements are too noisy
 _DELIVERY_WEIGHT = 0.4  # of an interval in the smoothed rate
@@ -42,6 +43,7 @@ class LinkSample(NamedTuple):
     unix_time: float
     elapsed_seconds: float
     delivered_bytes: int
+    retransmitted_bytes: int
     round_trip_seconds: float  # infinite if nothing was acknowledged
     connection_count: int  # with unsent bytes
     segment_bytes: int
@@ -81,7 +83,7 @@ class LinkRate:
     def __init__(self, path_seconds: float) -> None:
         """`path_seconds` is the shortest round trip that the kernel has measured."""
         self.bytes_per_second = math.inf
-        self._path_seconds = self._base_seconds = path_seconds
+        self.path_seconds = self._base_seconds = path_seconds
         self._peak = _WindowedMaximum(_PEAK_SECONDS)
         self._capacity = _WindowedMaximum(_CAPACITY_SECONDS)
         self._delivered_rate: float | None = None
@@ -90,25 +92,42 @@ class LinkRate:
         # For how long the queue has exceeded its target, and the shortest round trip meanwhile.
         self._excess_seconds, self._excess_round_trip = 0.0, math.inf
         self._empty_interval_count, self._starved_share = 0, 0.0
+        self._excess_lost_bytes = 0.0  # recently, beyond _MAX_LOSS_SHARE
         self._has_drained = True  # whether the queue was empty at the end of the last cycle
+
+    def record_path(self, seconds: float) -> None:
+        """Take the shortest round trip of another connection into account."""
+        if seconds < self.path_seconds:
+            self._base_seconds -= self.path_seconds - seconds
+            self.path_seconds = seconds
 
     def record_sample(self, sample: LinkSample) -> None:
         self._elapsed_seconds += sample.elapsed_seconds
         self._delivered_bytes += sample.delivered_bytes
+        decay = 0.5 ** (sample.elapsed_seconds / _CYCLE_SECONDS)
+        lost_bytes = sample.retransmitted_bytes - _MAX_LOSS_SHARE * sample.delivered_bytes
+        self._excess_lost_bytes = decay * self._excess_lost_bytes + lost_bytes
         if math.isfinite(sample.round_trip_seconds):
             self._round_trip_seconds = sample.round_trip_seconds
             self._base_seconds = min(self._base_seconds, sample.round_trip_seconds)
-            self._path_seconds = min(self._path_seconds, sample.round_trip_seconds)
+            self.path_seconds = min(self.path_seconds, sample.round_trip_seconds)
         has_enough_bytes = self._delivered_bytes >= _INTERVAL_SEGMENT_COUNT * sample.segment_bytes
         if (
             math.isfinite(self._round_trip_seconds)
             and self._elapsed_seconds >= max(0.8 * MIN_INTERVAL_SECONDS, self._base_seconds / 2)
             and (has_enough_bytes or self._elapsed_seconds >= _MAX_INTERVAL_SECONDS)
         ):
+            # A long queue that overflows also drops heartbeats, whoever has filled it.
+            max_seconds = self.path_seconds + MAX_COMPETING_DELAY_SECONDS
+            is_overflowing = self._excess_lost_bytes > 0 and self._round_trip_seconds > max_seconds
+            if is_overflowing:
+                self._base_seconds = min(self._base_seconds, max_seconds)
             interval = self._measure_interval(sample)
             self._update_base(interval)
             rate = self._compute_rate(interval, sample.unix_time % _CYCLE_SECONDS)
             min_rate = max(MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes)
+            if is_overflowing:
+                rate, min_rate = min(rate, self._correct_rate(interval)), min_rate / 2
             self.bytes_per_second = max(rate, min_rate)
             self._elapsed_seconds, self._delivered_bytes = 0.0, 0
             self._round_trip_seconds = math.inf
@@ -126,7 +145,7 @@ class LinkRate:
         if capacity >= MIN_KERNEL_RATE:  # A burst's last segment waits for the others.
             noise_seconds = max(noise_seconds, _BURST_BYTES / capacity / 4)
         # A queue divides its link in proportion to the bytes that each sender keeps in it.
-        foreign_seconds = min(self._base_seconds - self._path_seconds, MAX_COMPETING_DELAY_SECONDS)
+        foreign_seconds = min(self._base_seconds - self.path_seconds, MAX_COMPETING_DELAY_SECONDS)
         share_seconds = _MIN_SHARE / (1 - _MIN_SHARE) * foreign_seconds
         target_seconds = max(TARGET_DELAY_SECONDS, 2 * segment_seconds, share_seconds)
         response_seconds = 2 * (self._base_seconds + target_seconds)
@@ -154,7 +173,7 @@ class LinkRate:
     def _compute_rate(self, interval: _Interval, cycle_seconds: float) -> float:
         may_compete = cycle_seconds < _COMPETITION_SECONDS
         if may_compete and self._starved_share > _STARVED_SHARE and not self._has_drained:
-            base_seconds = self._base_seconds - self._path_seconds
+            base_seconds = self._base_seconds - self.path_seconds
             allowed_seconds = max(MAX_COMPETING_DELAY_SECONDS - base_seconds, 0.0)
             queue_seconds = max(interval.queue_seconds - allowed_seconds, 0.0)
             interval = interval._replace(queue_seconds=queue_seconds)

@@ -25,8 +25,12 @@ _MAX_CONFIRMED_KEY_COUNT = 100_000
 
 
 def encode_range(key: str) -> Json:
-    """Return the fields of a range request for an item of `reads`."""
-    fields: Json = dict(zip(("key", "range_end"), get_key_range(key), strict=True))
+    """Return the fields of a range request for an item of `reads`.
+
+    A single key has no end, which would double its bytes in the Raft log.
+    """
+    start, end = get_key_range(key)
+    fields: Json = {"key": start, "range_end": end} if key.endswith("/") else {"key": start}
     if min_revision := get_min_revision(key):
         fields["min_mod_revision"] = min_revision
     return fields

@@ -147,8 +147,9 @@ async def run_transaction(post: Post, body: Json, skips_corrupt: bool = False) -
         count = 0 if is_filtered else int(page.get("count", 0))  # etcd counts before it filters.
         if page.get("more") or count > len(page.get("kvs", ())):
             start = _get_next_key(items) if page.get("kvs") else read["key"]
+            end = read.get("range_end", read["key"] + b"\0")
             try:
-                remaining = await read_range(post, start, read["range_end"], revision)
+                remaining = await read_range(post, start, end, revision)
             except RequestRejectedError as error:  # The transaction itself has been applied.
                 raise UnavailableError(str(error)) from error
             min_revision = read.get("min_mod_revision", 0)

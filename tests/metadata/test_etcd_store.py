@@ -215,3 +215,61 @@ async def test_each_response_restarts_the_timeout_and_the_hedge_delay(monkeypatc
     client = EtcdClient(lambda: ["a", "b"], ssl.create_default_context())
     result = await client.call_any_member(read_slowly, is_idempotent=True, progress=progress)
     assert (result, called) == ("pages", ["a"])
+
+
+def create_stalled_client(monkeypatch):
+    """Return a client whose clock stands still, and whose members all wait for one event."""
+    monkeypatch.setattr(etcd_client, "time", SimpleNamespace(monotonic=lambda: 0.0))
+    monkeypatch.setattr(etcd_client, "_HEDGE_DELAY_SECONDS", 0.0)
+    monkeypatch.setattr(etcd_client, "_RETRY_DELAY_SECONDS", 0.001)
+    monkeypatch.setattr(etcd_client, "REQUEST_TIMEOUT_SECONDS", 600)
+    return EtcdClient(lambda: ["own", "other"], ssl.create_default_context())
+
+
+async def test_reads_that_wait_for_a_slow_quorum_are_not_repeated_at_other_members(monkeypatch):
+    client, called, cancelled = create_stalled_client(monkeypatch), [], []
+
+    async def read_slowly(endpoint):
+        called.append(endpoint)
+        try:
+            for _ in range(20 if endpoint == "own" else 10**9):
+                await asyncio.sleep(0.001)
+        except asyncio.CancelledError:
+            cancelled.append(endpoint)
+            raise
+
+    await client.call_any_member(read_slowly, is_idempotent=True)
+    calls = (client.call_any_member(read_slowly, is_idempotent=True) for _ in range(30))
+    await asyncio.gather(*calls)
+    assert (called.count("own"), called.count("other")) == (31, 1)
+    assert not cancelled  # That would close a connection.
+    await client.close()
+
+
+def test_one_success_of_another_member_lets_all_calls_fail_over():
+    limit = etcd_client.FailoverLimit()
+    assert [limit.acquire_permit(0.0) for _ in range(3)] == [True] * 3
+    limit.record_outcome(False)
+    assert [limit.acquire_permit(now) for now in (0.1, 1.0, 1.1)] == [False, True, False]
+    limit.record_outcome(True)
+    assert [limit.acquire_permit(1.2) for _ in range(3)] == [True] * 3
+
+
+@pytest.mark.parametrize("has_answered_others", [True, False])
+async def test_only_a_silent_member_loses_the_next_calls(monkeypatch, has_answered_others):
+    client, called = create_stalled_client(monkeypatch), []
+
+    async def time_out(endpoint):
+        called.append(endpoint)
+        if has_answered_others:
+            client._answered_at[endpoint] = 0.0
+        raise UnavailableError("timeout")
+
+    for _ in range(2):
+        with pytest.raises(UnavailableError):
+            await client.call_any_member(time_out, is_idempotent=False)
+    assert called == ["own", "own" if has_answered_others else "other"]
+
+
+def test_a_read_puts_each_key_into_the_raft_log_once():
+    assert str(encode_transaction(reads=["heads/door"])).count("heads/door") == 1

@@ -25,7 +25,7 @@ def create_peers(directory, fault, live_count=3):
     peers = Peers(MEMBERS[0], Catalog(directory / "catalog", MEMBERS), None, None)
     states = {
         member: SimpleNamespace(
-            admitted=True, can_write=True, delay_seconds=0, has_link_delay=False
+            admitted=True, can_write=True, delay_seconds=0, has_link_delay=False, is_cut_off=False
         )
         for member in MEMBERS[:live_count]
     }

@@ -125,7 +125,9 @@ class LinkRate:
             interval = self._measure_interval(sample)
             self._update_base(interval)
             rate = self._compute_rate(interval, sample.unix_time % _CYCLE_SECONDS)
-            min_rate = max(MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes)
+            min_rate: float = max(
+                MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes
+            )
             if is_overflowing:
                 rate, min_rate = min(rate, self._correct_rate(interval)), min_rate / 2
             self.bytes_per_second = max(rate, min_rate)

@@ -84,6 +84,13 @@ class Mover:
         for name in self._errors.keys() & self._list_arrivals().keys():
             message = f"{self._peers.member.node_id} cannot copy {name}: {self._errors[name]}"
             yield Problem("move_stalled", name, message)
+        if not (self._peers.member.is_voter and self._peers.has_current_view):
+            return
+        for name, move in self._catalog.moves.items():  # The nodes that would copy may be down.
+            for group in move.list_groups() if move.state != "complete" else ():
+                if not self._peers.has_group_majority(group):
+                    message = f"the move of {name} needs a live majority of group={group!r}"
+                    yield Problem("move_stalled", name, message)
 
     async def _copy_temporary_blobs(self, archive: Archive, source: str) -> None:
         """One may have been deleted by now, but only a majority of `source` can confirm that."""

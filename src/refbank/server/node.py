@@ -358,6 +358,7 @@ class Node:
             awaits_witnesses=self._witness_wait.is_waiting,
             delay_seconds=max(disk_seconds, link_seconds),
             has_link_delay=link_seconds > 0,
+            is_cut_off=self.peers.is_cut_off,
             upload_space_bytes=self.disk.upload_space_bytes if has_storage else None,
             late_merges=self.merges.late_merges,
             receiving=self.backlog.poller.list_receiving(),

@@ -223,11 +223,15 @@ class StationReports:
         await asyncio.gather(*(self._copy_from_member(m) for m in group if m != own))
 
     def get_collector(self, part_type: str) -> Member:
-        """It stores counts and near copies, so a node with a full or stalled disk comes last."""
+        """It stores counts and near copies, so a node that cannot write or is cut off is last."""
         group = self._catalog.list_group(self._catalog.part_types[part_type].group)
         states = {m: state for m in group if (state := self._peers.get_state(m))}
         ranked = rank_members(states, f"reports/{part_type}")
-        return min(ranked, key=lambda m: not states[m].can_write, default=self._peers.member)
+        return min(
+            ranked,
+            key=lambda m: (not states[m].can_write, states[m].is_cut_off),
+            default=self._peers.member,
+        )
 
     def is_collector(self, part_type: str) -> bool:
         return self.get_collector(part_type) == self._peers.member

@@ -59,7 +59,7 @@ def refuse_over_slow_link(peers: Peers, request: web.Request, path: str) -> None
 
 
 async def abandon_when_slow(peers: Peers, request: web.Request, path: str, call: Awaitable[T]) -> T:
-    """Await `call`, unless the node turns slow meanwhile. The caller's retry is then faster."""
+    """Await `call`, unless the node turns slow or is cut off. The caller's retry is faster."""
     if not _may_move(path):
         return await call
     task = asyncio.ensure_future(call)
@@ -68,6 +68,10 @@ async def abandon_when_slow(peers: Peers, request: web.Request, path: str, call:
             refuse_over_slow_link(peers, request, path)
             if is_ledger_path(path) and peers.is_slow(peers.member):
                 raise UnavailableError(f"node {peers.member.node_id} has become slow; retry")
+            # It answers the client's probes, so the client would not try the other nodes.
+            is_cut_off = peers.is_cut_off and not peers.has_group_majority(peers.member.group)
+            if is_cut_off and HAS_OTHER_NODES_HEADER in request.headers:
+                raise UnavailableError(f"no quorum: node {peers.member.node_id} is cut off")
         return task.result()
     finally:
         await cancel_tasks([task])  # aiohttp then reads the rest of the request's body.

@@ -101,6 +101,7 @@ class Archive:
         self.notify_append: Callable[[], object] = lambda: None  # of an entry to the tail
         self.notify_orphans: Callable[[], object] = lambda: None  # or of lost records
         self._catch_up_lock = asyncio.Lock()
+        self._catch_up_failure: tuple[Head | None, str] = None, ""  # the last one, with its message
         self._deletion_lock = asyncio.Lock()
         self._discard_count = 0
         self._repaired_version = 0
@@ -377,10 +378,20 @@ class Archive:
         def is_due() -> bool:
             return self._ends_in_gap(head) or (head is not None and head.version > self.version)
 
-        if is_due():
-            async with self._catch_up_lock:
-                if is_due():
-                    await (self._extend_history(head.digest) if head else self._discard_versions(0))
+        if not is_due():
+            return
+        earlier_failure = self._catch_up_failure
+        async with self._catch_up_lock:
+            if not is_due():
+                return
+            # Each waiting caller would otherwise repeat an attempt that takes seconds to fail.
+            if (failure := self._catch_up_failure) is not earlier_failure and failure[0] == head:
+                raise UnavailableError(failure[1])
+            try:
+                await (self._extend_history(head.digest) if head else self._discard_versions(0))
+            except UnavailableError as error:
+                self._catch_up_failure = head, str(error)
+                raise
 
     async def reset_history(self, head: Head | None) -> None:
         """Make the history index end at exactly `head`, which a recovery has chosen."""

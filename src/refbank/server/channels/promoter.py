@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import math
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -13,7 +14,7 @@ from refbank.protocol.channels import ChannelState, describe_defects
 from refbank.protocol.messages import Problem
 from refbank.server.channels.promotions import Promotions
 from refbank.server.cluster.coordinator import Coordinator
-from refbank.server.cluster.peers import rank_members
+from refbank.server.cluster.peers import is_due_by_rank
 from refbank.server.concurrency import SingleFlight, log_failure
 from refbank.timers import scale_timer
 
@@ -32,6 +33,9 @@ class _Lag:
     due_at: float = 0.0
     judged_inputs: object = None  # of the last run that completed
     error: str | None = None  # of the last run
+    # Since when new inputs have waited for a result in the catalog, and the last such result.
+    waiting_since: float = math.inf
+    block: object = None
 
 
 class Promoter:
@@ -53,9 +57,10 @@ class Promoter:
         rules = state.suspension, state.presented_version
         return self._catalog.get_signed_head(name), rules
 
-    def _is_responsible(self, name: str) -> bool:
+    def _is_responsible(self, name: str, waiting_seconds: float = 0.0) -> bool:
         group = self._catalog.list_group(self._peers.member.group)
-        return rank_members(self._peers.list_preferred(group), name)[:1] == [self._peers.member]
+        members = self._peers.list_preferred(group)
+        return is_due_by_rank(self._peers.member, members, name, waiting_seconds)
 
     async def _maintain_stable(self, name: str) -> None:
         async with self._slots:
@@ -69,7 +74,7 @@ class Promoter:
                         log_failure(f"the promotion of {name}", error)
                     lag.error, lag.due_at = str(error), 0.0
                     return
-                lag.error, lag.judged_inputs = None, inputs
+                lag.error, lag.judged_inputs, lag.waiting_since = None, inputs, math.inf
                 lag.due_at = time.monotonic() + scale_timer(_SHARD_CHECK_SECONDS)
                 self._update_lag(name)
                 if self._get_gate_inputs(name) == inputs or self._slots.locked():
@@ -90,8 +95,15 @@ class Promoter:
 
     def _start_run(self, name: str, now: float) -> None:
         if (lag := self._lags.get(name)) is not None:
-            is_due = now >= lag.due_at or self._get_gate_inputs(name) != lag.judged_inputs
-            if is_due and self._is_responsible(name):
+            has_new_inputs = self._get_gate_inputs(name) != lag.judged_inputs
+            state = self._catalog.channels.get(name)
+            if not has_new_inputs or (state and state.block) != lag.block:
+                lag.waiting_since, lag.block = math.inf, state and state.block
+            if has_new_inputs:
+                lag.waiting_since = min(lag.waiting_since, time.monotonic())
+            waiting_seconds = max(time.monotonic() - lag.waiting_since, 0.0)
+            is_due = now >= lag.due_at or has_new_inputs
+            if is_due and self._is_responsible(name, waiting_seconds):
                 self._runs.start_task(name, functools.partial(self._maintain_stable, name))
 
     async def follow_catalog(self) -> None:
@@ -101,7 +113,7 @@ class Promoter:
             self._start_run(name, -1.0)
 
     async def review_lags(self) -> None:
-        """Repeat failed runs, take over those of a lost node, and check for lost shards."""
+        """Repeat failed runs, take over from a lost or stuck node, and check for lost shards."""
         for name in self._lags:
             self._start_run(name, time.monotonic())
 

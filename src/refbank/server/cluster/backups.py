@@ -396,7 +396,8 @@ class Backups:
     async def maintain_records(self) -> None:
         """On one voting node: unregister silent followers, and bound the pending records."""
         peers = self._coordinator.peers
-        if peers.list_admitted(self._coordinator.catalog.list_voters())[:1] != [peers.member]:
+        voters = self._coordinator.catalog.list_voters()
+        if (peers.list_preferred(voters) or peers.list_admitted(voters))[:1] != [peers.member]:
             return
         snapshot = await self._coordinator.store.read_cached([keys.BACKUP])
         state, pending = (

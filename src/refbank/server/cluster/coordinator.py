@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import functools
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
@@ -284,7 +285,12 @@ class Coordinator:
         if not self.peers.member.is_voter or not self.peers.has_quorum():
             return
         started_at, known = time.monotonic(), self.catalog.position
-        result = await self.transact(reads=[keys.CATALOG_CHANGED])
+        try:
+            result = await self.transact(reads=[keys.CATALOG_CHANGED])
+        except UnavailableError:
+            self.peers.store_failed_at = min(self.peers.store_failed_at, started_at)
+            raise
+        self.peers.store_failed_at = math.inf
         revision = result.get_revision(keys.CATALOG_CHANGED)
         if revision < known[1] or self._outdated_problem is not None:
             await self._read_whole_catalog()

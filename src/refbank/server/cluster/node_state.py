@@ -31,6 +31,7 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True):
     awaits_witnesses: bool = False  # see witness_wait.py
     delay_seconds: float = 0.0  # of its disk or its link; see delays.py
     has_link_delay: bool = False
+    is_cut_off: bool = False  # It cannot reach a majority of its group, or the metadata store.
     upload_space_bytes: int | None = None  # on a storage node's disk; None in release 0.5.0
     # The part types whose merge on this node is late, each with whether it lacks CPU time.
     late_merges: dict[str, bool] = {}

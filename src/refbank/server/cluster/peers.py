@@ -62,6 +62,8 @@ _RELAY_TIMEOUT_SECONDS = 2 * LIVENESS_TIMEOUT_SECONDS  # outlasts the change to 
 _CALL_GRACE_SECONDS = 2.0
 _CATALOG_TIMEOUT_SECONDS, _CATALOG_IDLE_SECONDS = 600.0, 10.0
 _LINK_SAMPLE_COUNT = 3
+TAKEOVER_SECONDS = 15.0
+_CUT_OFF_SECONDS = 5.0  # of failures, which outlasts an election
 _ISOLATION_SECONDS = 10.0  # without a voter, after which a node accepts that it is cut off
 
 logger = logging.getLogger(__name__)
@@ -97,6 +99,17 @@ def rank_members(members: Iterable[Member], key: str) -> list[Member]:
     return sorted(members, key=lambda m: blake3(f"{key}/{m.node_id}".encode()).digest())
 
 
+def is_due_by_rank(
+    own: Member, members: Iterable[Member], key: str, waiting_seconds: float
+) -> bool:
+    """Return whether `own` runs the job `key`, which has shown no progress for `waiting_seconds`.
+
+    The node of rank n starts after n delays, so a live node that is stuck costs only one of them.
+    """
+    ranked = rank_members(members, key)
+    return own in ranked and waiting_seconds >= ranked.index(own) * TAKEOVER_SECONDS
+
+
 class Peers:
     def __init__(
         self,
@@ -128,6 +141,8 @@ class Peers:
         self._voter_reached_at = -math.inf
         self._round_trip_seconds: dict[str, float] = {}  # of the last heartbeats in the group
         self.link_delay = DelayMonitor(_LINK_SAMPLE_COUNT)
+        self.store_failed_at = math.inf  # the first of the current run of failures
+        self._majority_seen_at, self.is_cut_off = time.monotonic(), False
 
     def _get_direct_state(self, node_id: str) -> NodeState | None:
         state, contacted_at = self._direct.get(node_id, (None, 0.0))
@@ -214,8 +229,20 @@ class Peers:
         )
 
     def list_preferred(self, members: Iterable[Member]) -> list[Member]:
-        """Return the writable `members` that are not slow."""
-        return [member for member in self.list_writable(members) if not self.is_slow(member)]
+        """Return the writable `members` that are not slow, nor cut off unless all of them are."""
+        fast = [member for member in self.list_writable(members) if not self.is_slow(member)]
+        return [m for m in fast if (state := self.get_state(m)) and not state.is_cut_off] or fast
+
+    def has_group_majority(self, group_name: str | None) -> bool:
+        """Return whether a majority of that storage group is live."""
+        group = self._catalog.list_group(group_name)
+        return is_majority(sum(self.get_state(m) is not None for m in group), len(group))
+
+    def _update_cut_off(self, now: float) -> None:
+        """Its peers may still reach this node, and would then wait for it to run its jobs."""
+        if self.member.group is None or self.has_group_majority(self.member.group):
+            self._majority_seen_at = now
+        self.is_cut_off = now - min(self._majority_seen_at, self.store_failed_at) > _CUT_OFF_SECONDS
 
     @property
     def _sends_deltas(self) -> bool:
@@ -443,6 +470,7 @@ class Peers:
             self.link_delay.record_sample(min(self._round_trip_seconds.values()), now)
             self._round_trip_seconds.clear()
         self._update_tables()
+        self._update_cut_off(now)
         if self.has_completed_round:
             self._start_exchanges(with_site=not self._reaches_voter)
             return

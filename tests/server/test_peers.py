@@ -38,6 +38,8 @@ def create_state(member, boot_id="first"):
             "shard_limits": {},
             "loading": {},
             "late_merges": {},
+            "receiving": frozenset(),
+            "surging_names": (),
             "feature_level": FEATURE_LEVEL,
         }
     )

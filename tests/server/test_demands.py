@@ -217,6 +217,15 @@ async def test_surge_is_recorded_once_from_its_replicas_alone(cluster):
     assert cluster.writer_ids == [cluster.voters[0].node_id]
 
 
+@pytest.mark.parametrize(("seconds", "core_count"), [(3, 6), (4, 12)])
+async def test_rise_after_the_onset_counts_only_if_it_lasts(cluster, seconds, core_count):
+    cluster.is_surging = True
+    for rate, duration_seconds in (42, 5), (84, seconds), (42, 5):
+        cluster.load = create_load(rate, 14)
+        await cluster.run_writers(duration_seconds, cluster.writers[:1])
+    assert cluster.get_core_count() == core_count
+
+
 @pytest.mark.parametrize(("is_surging", "seconds"), [(True, 2), (False, 30)])
 async def test_next_voter_takes_over_from_a_stalled_one(cluster, is_surging, seconds):
     cluster.load, cluster.is_surging = create_load(100, 300, part_seconds=0.01), is_surging

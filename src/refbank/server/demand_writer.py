@@ -27,6 +27,7 @@ from refbank.server.scoring.demands import (
     DemandFilter,
     Key,
     ReplicaLoad,
+    SurgeSamples,
     estimate_demand,
     update_link_limit,
 )
@@ -69,6 +70,7 @@ class DemandWriter:
         self._core_filter = DemandFilter(1.3, _MIN_DEMAND_CHANGE_CORES)
         self._surge_filter = DemandFilter(1.15, _MIN_DEMAND_CHANGE_CORES / 2)  # corrects an onset
         self._rate_filter = DemandFilter(1.1, _MIN_RATE_CHANGE)
+        self._core_samples, self._rate_samples = SurgeSamples(), SurgeSamples()
         self._link_limits: dict[Key, LinkLimit] = {}  # newer than the catalog's
         self._round_ended_at = self._surge_handled_at = time.monotonic()
 
@@ -150,6 +152,8 @@ class DemandWriter:
             if limit := update_link_limit(self._get_link_limit((name, pool)), replica_loads, count):
                 limits[name, pool] = self._link_limits[name, pool] = limit
         cores, rates = self._estimate_demands(loads, names)
+        cores = self._core_samples.confirm_values(cores, now)
+        rates = self._rate_samples.confirm_values(rates, now)
         rises = self._surge_filter.list_rises(self._catalog.demands, cores)
         await self._write_changes(
             rises,

@@ -6,12 +6,13 @@ A demand is in cores. A link's load is converted to cores, so that the plan, als
 
 from __future__ import annotations
 
+from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from refbank.server.cluster.catalog import LinkLimit
 from refbank.server.scoring.node_loads import SATURATED_UTILIZATION
-from refbank.server.scoring.offered_load import OfferedLoad
+from refbank.server.scoring.offered_load import MAX_WINDOW_SECONDS, OfferedLoad
 from refbank.server.scoring.statistics import ScoringLoad
 
 Key = tuple[str, str]  # a part type's name and a pool
@@ -22,7 +23,7 @@ _MAX_VALUE = 1e6  # A scoring-only node may report anything, and JSON has no inf
 _MIN_LINK_RATE, _MAX_LINK_RATE = 1e3, 1e12  # bytes per second
 _SURGE_RATIO, _SURGE_MARGIN = 1.5, 30.0  # to the recorded parts per second, and in addition
 _MIN_SURGE_SECONDS = 1.0  # Cameras that trigger together are no surge.
-_SURGE_EXPIRY_SECONDS = 2.0
+_SURGE_EXPIRY_SECONDS, _SAMPLE_EXPIRY_SECONDS = 2.0, 10.0
 _MAX_SURGE_COUNT = 16  # in one heartbeat
 
 
@@ -127,6 +128,21 @@ def estimate_demand(
         node_core_count = min(load.node_core_count for load in loads)
         core_count = max(core_count, link_count * SATURATED_UTILIZATION * node_core_count)
     return min(_MAX_VALUE, core_count), min(_MAX_VALUE, rate)
+
+
+class SurgeSamples:
+    """A client that was stalled reports its dropped parts at once, which looks like a rise. So
+    after the onset, a measure counts only as far as an earlier window has reached it too."""
+
+    def __init__(self) -> None:
+        self._samples: deque[tuple[float, Mapping[Key, float]]] = deque()  # the newest first
+
+    def confirm_values(self, measured: Mapping[Key, float], now: float) -> dict[Key, float]:
+        while self._samples and now - self._samples[-1][0] > _SAMPLE_EXPIRY_SECONDS:
+            self._samples.pop()
+        earlier = next((v for at, v in self._samples if now - at >= MAX_WINDOW_SECONDS), {})
+        self._samples.appendleft((now, measured))
+        return {key: min(value, earlier.get(key, value)) for key, value in measured.items()}
 
 
 class DemandFilter:

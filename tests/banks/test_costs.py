@@ -10,7 +10,7 @@ from refbank.banks import cost_sampling, merging
 from refbank.banks.contributions import compute_digest_key
 from refbank.banks.disk_space import InsufficientSpaceError
 from refbank.banks.export import read_row_ids
-from refbank.banks.tasks import Leaf
+from refbank.banks.tasks import Leaf, create_leaves
 from refbank.banks.verify import verify_version
 
 
@@ -127,3 +127,20 @@ def test_without_spare_disk_a_large_change_is_a_delta_and_no_base_is_written(
     assert set(publisher.store.blobs.list_digests()) == digests
     usage.free += 10**7
     assert publisher.prepare_compaction().shards
+
+
+def test_alternating_part_types_keep_their_cost_samples(create_publisher, monkeypatch):
+    publishers, directories = [create_publisher(name) for name in ("door", "hood")], []
+    sample_bank = cost_sampling._sample_bank
+
+    def record_sample(directory, *arguments):
+        directories.append(directory)
+        return sample_bank(directory, *arguments)
+
+    monkeypatch.setattr(cost_sampling, "_sample_bank", record_sample)
+    leaves = [create_leaves([publisher.create_contribution(50)], 0) for publisher in publishers]
+    for publisher, [leaf] in 2 * list(zip(publishers, leaves, strict=True)):
+        cost_sampling.measure_stored_uploads(
+            publisher.store.directory, 8, None, [leaf], [[leaf.blob]], is_coarse=True
+        )
+    assert directories == [publisher.store.directory for publisher in publishers]

@@ -8,7 +8,7 @@ from refbank.banks import division, merging, shard_cache, subtask_worker, tasks
 from refbank.banks.shard_cache import retain_shards
 from refbank.banks.subtasks import IndexSubtask, NewBase, SearchSubtask, Subtask, SubtaskResult
 from refbank.banks.verify import verify_version
-from refbank.coreset import bank_indexes, searches, selection
+from refbank.coreset import bank_indexes, repair, searches, selection
 from refbank.storage.blobs import BlobStore, MissingBlobError
 
 
@@ -84,6 +84,43 @@ def test_versions_do_not_depend_on_the_nodes_that_computed_them(
     bodies = [body for body in group.remote_bodies if isinstance(body, SearchSubtask)]
     assert 0 < len(bodies) < len(group.remote_bodies)
     assert {isinstance(rows, int) for body in bodies for rows in body.row_sets} == {True, False}
+
+
+@pytest.mark.parametrize("has_collisions", [False, True])
+@pytest.mark.parametrize("head_row_count", [0, 50])
+def test_an_import_is_indexed_once_and_gives_the_same_version(
+    create_publisher, tmp_path, monkeypatch, head_row_count, has_collisions
+):
+    def publish_import(publisher):
+        if head_row_count:
+            publisher.publish_random_rows(head_row_count)
+        rows = publisher.rng.standard_normal((900, 8))
+        return publisher.publish_version(list(map(publisher.create_contribution, [rows, rows[:9]])))
+
+    if has_collisions:  # The early bases then lack some rows.
+        hash_vectors = repair.hash_vectors
+        monkeypatch.setattr(repair, "hash_vectors", lambda rows: hash_vectors(rows) % 4099)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(
+            merging,
+            "repair_bank",
+            lambda *arguments, index_bank, **options: repair.repair_bank(*arguments, **options),
+        )
+        expected = publish_import(create_publisher("temporary", capacity=1000))
+    publisher, sizes = create_publisher("bases", capacity=1000), []
+    publisher.group = group = RandomGroup(publisher, tmp_path / "other", 0)
+    build_index = searches.IndexedRows.build_index
+
+    def record_build(rows, *arguments):
+        sizes.append(len(rows.vector_ids))
+        return build_index(rows, *arguments)
+
+    monkeypatch.setattr(searches.IndexedRows, "build_index", record_build)
+    manifest = publish_import(publisher)
+    assert manifest.digest == expected.digest and manifest.row_count == head_row_count + 900
+    assert verify_version(publisher.store, manifest, 1).passed
+    assert max(sizes, default=0) < 450 and bool(sizes) == has_collisions
+    assert any(isinstance(body, SearchSubtask) for body in group.remote_bodies)
 
 
 def test_a_large_bank_is_merged_without_its_rows_in_memory(create_publisher, monkeypatch):

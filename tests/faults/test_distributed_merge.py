@@ -6,6 +6,7 @@ import numpy as np
 
 from refbank.banks.tasks import MAX_TASK_VALUE_COUNT
 from refbank.failpoints import FAILPOINT_DIRECTORY_VARIABLE
+from refbank.storage.blobs import BlobStore
 from refbank.testing import LocalCluster
 from refbank.testing.faults.targets import wait_until_triggered
 from refbank.testing.history import HistoryWriter, RecordingClient, check_history, read_history
@@ -44,3 +45,26 @@ def test_crashes_before_and_during_a_distributed_merge(tmp_path):
         for version in range(1, last_version + 1):
             client.record_snapshot("door", version)
     assert check_history(read_history(tmp_path / "history")).violations == []
+
+
+def test_a_group_that_has_assembled_a_version_serves_it_without_its_merger(tmp_path):
+    rows = np.random.default_rng(7).random((12_000, DIMENSION), np.float32)
+    with LocalCluster(tmp_path, 3, "etcd") as cluster, cluster.create_client() as client:
+        client.create_part_type("door", dimension=DIMENSION, capacity=len(rows))
+        receipt = client.submit_contribution(
+            "door", rows, station_id="import", sequence=1, timeout_seconds=300
+        )
+        client.wait_until_published(receipt)
+        logs = [cluster.get_log_path(index).read_text() for index in range(3)]
+        assert any("assembled a segment" in log for log in logs)
+        bases = [shard.base for shard in client.list_manifests("door", 1)[0].shards]
+        stores = [
+            BlobStore(cluster.get_data_directory(index) / "part-types" / "door" / "blobs")
+            for index in range(3)
+        ]
+        assert sum(all(map(store.verify, bases)) for store in stores) >= 2
+        cluster.kill_node(max(range(3), key=lambda index: logs[index].count("built a draft")))
+        patches = rows[:8] + np.float32(0.5)
+        distances = client.score_patches("door", patches, timeout_seconds=120).distances
+    expected = [np.linalg.norm(np.float64(rows) - patch, axis=1).min() for patch in patches]
+    np.testing.assert_allclose(distances, expected, rtol=1e-6)

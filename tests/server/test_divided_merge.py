@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from refbank.banks.subtasks import Subtask, SubtaskResult
+from refbank.banks.subtasks import NewBase, Subtask, SubtaskResult
 from refbank.banks.tasks import Leaf, MergeTask, TaskTree
 from refbank.errors import OverloadedError
 from refbank.protocol.messages import Member
@@ -91,6 +91,16 @@ async def test_the_other_nodes_fetch_a_new_base_from_its_builder():
     request = call_peer.await_args.kwargs["message"]
     assert (receiver, path.rpartition("/")[2]) == (third, "blobs")
     assert (request.digests, request.source_id) == (result.blobs, "other")
+
+
+async def test_the_group_copies_the_mergers_base_before_the_draft_ends():
+    merge, call_peer = create_merge(FEATURE_LEVEL_0_6, b"")
+    merge.list_leaves = lambda: [Leaf("1" * 64, 0, 5, 0)]
+    await merge.answer_worker(NewBase("0" * 64))
+    await asyncio.sleep(0)
+    request = call_peer.await_args.kwargs["message"]
+    assert (request.segments, request.source_id, request.is_prefetch) == (["0" * 64], "own", True)
+    assert request.leaves == merge.list_leaves()
 
 
 @pytest.mark.parametrize("is_urgent", [False, True])

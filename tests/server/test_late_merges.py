@@ -263,6 +263,37 @@ def test_a_merge_that_blocks_after_a_lack_of_cores_is_late(record_samples):
     assert tracker.is_late and not tracker.is_starved
 
 
+@pytest.mark.parametrize(
+    ("sample", "step", "expected_seconds"),
+    [
+        pytest.param(CpuSample(1.0, 8, 3.6, 4.4), "certifying", 121, id="nearly half of the cores"),
+        pytest.param(CpuSample(1.0, 8, 1.6, 6.4), "indexing", 121, id="starved near its end"),
+        pytest.param(CpuSample(1.0, 8, 0.45, 0.0), "certifying", 121, id="a slow disk"),
+        pytest.param(STARVED, "certifying", 6, id="starved near its start"),
+        pytest.param(CpuSample(1.0, 8, 0.0, 0.0), "indexing", 4, id="stalled near its end"),
+    ],
+)
+def test_a_slow_merge_is_repeated_only_if_that_can_win_or_it_is_long(
+    record_samples, sample, step, expected_seconds
+):
+    record_samples(HEALTHY, 0).start_step(step)
+    seconds = 1
+    while not record_samples(sample, 1).needs_second_merger:
+        seconds += 1
+    assert seconds == pytest.approx(expected_seconds, abs=1)
+
+
+async def test_a_merger_without_the_lease_or_a_draft_starts_no_second_round(nodes):
+    await nodes[0].submit_rows(1)
+    lease = await nodes[0].take_lease()
+    merge = publication.Publication(
+        nodes[0].create_services(), nodes[0].archive, lease, nodes[0]._backlog
+    )
+    lease.is_held, merge._run_round = False, AsyncMock(side_effect=[None])  # It is cancelled.
+    with pytest.raises(leases.MergeOutdatedError, match="another node"):
+        await merge.publish_version()
+
+
 def test_only_a_long_lack_of_cores_restarts_a_long_call(record_samples):
     record_samples(HEALTHY, 200)
     assert not record_samples(STARVED, 20).is_urgent

@@ -105,6 +105,17 @@ def test_only_a_large_backlog_is_sampled():
     assert first.needs_sample
 
 
+def test_a_storm_is_sampled_before_its_uploads_must_wait():
+    decisions = [
+        PendingUploads(create_flood(1000, np.nan)[:count]).decide_admission(
+            PendingUpload("new", 1000), FULL_BANK
+        )
+        for count in range(200)
+    ]
+    sampled_count = [decision.should_sample for decision in decisions].index(True)
+    assert 2 * sampled_count < [decision.needs_sample for decision in decisions].index(True)
+
+
 @pytest.fixture
 def admit_upload():
     """Admit to a full bank on 2 cores, with a sampler that reports the given cost."""

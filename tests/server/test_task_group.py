@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from virtual_time import VirtualTimeLoop
 
-from refbank.errors import UnavailableError
+from refbank.errors import OverloadedError, UnavailableError
 from refbank.protocol.messages import Member
 from refbank.server.merging import task_group
 from refbank.server.merging.task_group import TaskGroup
@@ -105,3 +105,19 @@ def test_the_merger_finishes_alone_if_every_other_node_fails(run, failure_second
     _, results, seconds = run(run_batch(create_group(), 30, fail_task))
     assert results == {} and seconds == pytest.approx(30 * TASK_SECONDS, abs=0.01)
     assert 2 <= calls.count("a") <= 3  # It is tried again, with a backoff.
+
+
+def test_a_node_that_was_busy_takes_a_waiting_task_while_the_merger_runs_its_own(run, monkeypatch):
+    monkeypatch.setattr(task_group, "_BUSY_RETRY_SECONDS", 0.1)
+
+    async def run_task(member, index):
+        if asyncio.get_running_loop().time() < free_at:
+            raise OverloadedError("the node's merge workers are busy")
+        return await run_healthy_task(member, index)
+
+    async def get_time():
+        return asyncio.get_running_loop().time()
+
+    free_at = run(get_time()) + 0.25
+    own_indices, _, seconds = run(run_batch(create_group(), 2, run_task))
+    assert own_indices == [0] and seconds == pytest.approx(0.3 + TASK_SECONDS, abs=0.01)

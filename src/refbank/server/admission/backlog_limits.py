@@ -44,6 +44,7 @@ _MIN_SAMPLING_GAIN_SECONDS = 20.0
 _MAX_COARSE_SECONDS = _MAX_SECONDS / 2  # A refusal would look like a pause, and start the merge.
 _BACKGROUND_REFINEMENT_SECONDS, _MAX_REFINEMENT_SECONDS = 100.0, 400.0  # likewise, among themselves
 _MAX_UNSCREENED_REFINEMENT_SECONDS = 100.0  # against the bank
+_MIN_STORM_COUNT = 32  # unsampled uploads; a storm would reach that limit before a sample ends
 
 
 @dataclass(frozen=True)
@@ -250,7 +251,8 @@ class PendingUploads:
             own_seconds,
             needs_sample=not is_final and is_uncertain,
             should_sample=gain_seconds > _BACKGROUND_SAMPLING_SECONDS
-            or refinement_seconds > _BACKGROUND_REFINEMENT_SECONDS,
+            or refinement_seconds > _BACKGROUND_REFINEMENT_SECONDS
+            or (is_unsampled.sum() > _MIN_STORM_COUNT and tied_seconds > max_tied_seconds / 4),
             is_near_limit=refusal is not None
             or context.slowdown * least_seconds.sum() > _MAX_COARSE_SECONDS,
         )

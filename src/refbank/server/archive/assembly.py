@@ -105,6 +105,7 @@ class SegmentAssembler:
     async def _write_segment(
         self, part_type: PartType, digest: str, leaves: Sequence[Leaf], remote: RemoteBlob
     ) -> None:
+        started_at = time.monotonic()
         kind, extents, size = decode_segment_header(await remote.read_bytes(0, HEADER_BYTES))
         if size != remote.size or (arrays := find_row_arrays(kind, extents)) is None:
             return
@@ -119,6 +120,8 @@ class SegmentAssembler:
             await _copy_rows(reader, writer, vector_ids)
             await _copy_range(remote, writer, vectors.stop, size)
             await asyncio.to_thread(writer.commit, digest)
+        fields = {"part_type": part_type.name, "seconds": round(time.monotonic() - started_at, 3)}
+        logger.info("assembled a segment", extra={"fields": fields | {"byte_count": size}})
 
     async def wait_for_segments(self, digests: Sequence[str]) -> None:
         """Return once none of `digests` is being assembled."""

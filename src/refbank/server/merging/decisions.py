@@ -165,7 +165,7 @@ def is_deadline_at_risk(age_seconds: float, remaining_seconds: float, speed: flo
 
 
 def could_lose_race(speed: float, fraction: float, running_seconds: float) -> bool:
-    """Return whether a node with half of its cores idle should repeat a starved merge.
+    """Return whether a node with half of its cores idle should repeat a slow merge.
 
     That has the share `speed` of its node, and has done `fraction` of its work. Both are rough, so
     a long merge is always repeated.

@@ -40,6 +40,7 @@ _SHARE_PER_STARVED_SECOND, _SUFFICIENT_SPEED = 0.05, 0.65
 _MAX_YIELDED_SHARE, _MIN_YIELDED_SPEED = 0.85, 0.3
 _MIN_PROTECTED_SHARE = 0.5  # of its node, for a merge at risk
 _MIN_COMPUTING_SECONDS = 0.5  # of a sample
+_MIN_PROGRESSING_SPEED = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -59,6 +60,7 @@ class MergeTracker:
         self._blocking_deadline = Deadline(self._step_started_at)  # Waits for a core count as work.
         self._starved_at = -math.inf  # of the last sample, if that was starved
         self._computed_at = -math.inf  # of the last sample with much work
+        self._progressed_at = -math.inf  # of the last one with some
         self.is_at_risk = False  # A lack of CPU time has endangered its deadline.
         self._yielded_share = 0.0  # beyond the minimum
         self.is_urgent = False
@@ -75,10 +77,10 @@ class MergeTracker:
     @property
     def needs_second_merger(self) -> bool:
         """A second merger starts from the beginning, so it cannot overtake every late one."""
-        running_seconds = time.monotonic() - self._started_at
+        running_seconds = (now := time.monotonic()) - self._started_at
+        is_slow = self.is_starved or now - self._progressed_at < _SAMPLE_LIFETIME_SECONDS
         return self.is_late and (
-            not self.is_starved
-            or could_lose_race(self._speed, self.progress.fraction, running_seconds)
+            not is_slow or could_lose_race(self._speed, self.progress.fraction, running_seconds)
         )
 
     @property
@@ -147,6 +149,8 @@ class MergeTracker:
         self._work_seconds += sample.unshared_work_seconds
         if sample.runnable_seconds >= _MIN_COMPUTING_SECONDS:
             self._computed_at = time.monotonic()
+        if sample.speed >= _MIN_PROGRESSING_SPEED:
+            self._progressed_at = time.monotonic()
         self._step_work_seconds += sample.work_seconds
         if sample.is_starved:
             self._step_starved_seconds += sample.elapsed_seconds

@@ -10,14 +10,13 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-import math
 import time
 from collections import Counter, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
-from refbank.errors import RefbankError
+from refbank.errors import OverloadedError, RefbankError
 from refbank.lateness import MAX_SLOWDOWN
 from refbank.protocol.messages import Member
 
@@ -25,6 +24,7 @@ T = TypeVar("T")
 
 _POLL_SECONDS = 0.5
 _RETRY_SECONDS, _MAX_RETRY_SECONDS = 5.0, 40.0  # It doubles with each failure of a node.
+_BUSY_RETRY_SECONDS = 2.0  # A node whose own merge has ended can take a waiting task.
 
 logger = logging.getLogger(__name__)
 
@@ -69,7 +69,7 @@ class TaskGroup:
         self._batch: Batch[Any] = Batch(None, deque())
         self._running: dict[Member, asyncio.Task[None]] = {}
         self._failure_counts: Counter[Member] = Counter()
-        self._retry_at: dict[Member, float] = {}
+        self._retry_timers: dict[Member, asyncio.TimerHandle] = {}
         self._changed = asyncio.Event()
         self.task_counts: Counter[str] = Counter()  # of used results of other nodes, by node ID
 
@@ -78,6 +78,8 @@ class TaskGroup:
         self._batch = Batch(None, deque())
         for task in self._running.values():
             task.cancel()
+        for timer in self._retry_timers.values():
+            timer.cancel()
 
     def start_batch(
         self, task_count: int, run_remotely: Callable[[Member, int], Awaitable[T]] | None
@@ -116,11 +118,19 @@ class TaskGroup:
         if batch.run_remotely is None or batch.own_started_at is None:
             return
         for member in self.list_helpers() if self._remaining_local_seconds <= 0 else ():
-            is_free = member not in self._running and self._retry_at.get(member, -math.inf) <= now
+            is_free = member not in self._running and member not in self._retry_timers
             if is_free and batch.queued:
                 index = batch.queued.popleft()
                 batch.attempts[index] = _Attempt(now, len(batch.own_durations))
                 self._running[member] = asyncio.create_task(self._run_attempt(batch, member, index))
+
+    def _postpone_helper(self, member: Member, delay_seconds: float) -> None:
+        def resume_helper() -> None:
+            del self._retry_timers[member]
+            self._start_remote_tasks()
+
+        loop = asyncio.get_running_loop()
+        self._retry_timers[member] = loop.call_later(delay_seconds, resume_helper)
 
     async def _run_attempt(self, batch: Batch[T], member: Member, index: int) -> None:
         assert batch.run_remotely is not None
@@ -129,12 +139,14 @@ class TaskGroup:
             if batch.attempts.pop(index, None):
                 batch.results[index] = result
                 self.task_counts[member.node_id] += 1
+        except OverloadedError:
+            self._postpone_helper(member, _BUSY_RETRY_SECONDS)
         except (RefbankError, OSError) as error:
             logger.info("reassigning a merge task of node %s: %s", member.node_id, error)
             delay_seconds = min(
                 _RETRY_SECONDS * 2 ** self._failure_counts[member], _MAX_RETRY_SECONDS
             )
-            self._retry_at[member] = time.monotonic() + delay_seconds
+            self._postpone_helper(member, delay_seconds)
             self._failure_counts[member] += 1
         finally:
             if batch.attempts.pop(index, None):

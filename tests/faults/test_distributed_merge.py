@@ -50,7 +50,7 @@ def test_crashes_before_and_during_a_distributed_merge(tmp_path):
 def test_a_group_that_has_assembled_a_version_serves_it_without_its_merger(tmp_path):
     rows = np.random.default_rng(7).random((12_000, DIMENSION), np.float32)
     with LocalCluster(tmp_path, 3, "etcd") as cluster, cluster.create_client() as client:
-        client.create_part_type("door", dimension=DIMENSION, capacity=len(rows))
+        part_type = client.create_part_type("door", dimension=DIMENSION, capacity=len(rows))
         receipt = client.submit_contribution(
             "door", rows, station_id="import", sequence=1, timeout_seconds=300
         )
@@ -58,10 +58,8 @@ def test_a_group_that_has_assembled_a_version_serves_it_without_its_merger(tmp_p
         logs = [cluster.get_log_path(index).read_text() for index in range(3)]
         assert any("assembled a segment" in log for log in logs)
         bases = [shard.base for shard in client.list_manifests("door", 1)[0].shards]
-        stores = [
-            BlobStore(cluster.get_data_directory(index) / "part-types" / "door" / "blobs")
-            for index in range(3)
-        ]
+        path = f"part-types/{part_type.part_type_id}/blobs"
+        stores = [BlobStore(cluster.get_data_directory(index) / path) for index in range(3)]
         assert sum(all(map(store.verify, bases)) for store in stores) >= 2
         cluster.kill_node(max(range(3), key=lambda index: logs[index].count("built a draft")))
         patches = rows[:8] + np.float32(0.5)

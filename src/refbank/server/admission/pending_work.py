@@ -125,7 +125,7 @@ class PendingPoller:
     def _classify_work(self, name: str, work: PendingWork, now: float) -> None:
         part_type, head = self._catalog.part_types.get(name), self._catalog.heads.get(name)
         new_count, bank_count = work.tail.row_count, head.row_count if head else 0
-        work.is_receiving = name in self.receiving
+        work.is_receiving = name in self.receiving and not work.tail.list_removals()
         work.is_large = work.is_import = False
         if part_type and new_count and 4 * part_type.dimension * new_count >= _MIN_LARGE_BYTES:
             work.is_large = new_count > _MIN_LARGE_SHARE * bank_count

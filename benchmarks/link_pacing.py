@@ -73,7 +73,8 @@ def delay_packets(source: int, target: int, arguments: argparse.Namespace) -> No
             stalled_until = now + random.uniform(0, arguments.stall_ms / 1e3)
             stall_at = now + random.expovariate(2.5)
         while queue and max(queue[0][0], stalled_until) <= now:
-            os.write(target, queue.popleft()[1])
+            with contextlib.suppress(OSError):  # The device is not up yet.
+                os.write(target, queue.popleft()[1])
 
 
 def start_process(function, *arguments) -> None:

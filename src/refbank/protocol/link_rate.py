@@ -15,6 +15,7 @@ See journal/link-pacing.md.
 from __future__ import annotations
 
 import math
+from collections import deque
 from typing import NamedTuple
 
 TARGET_DELAY_SECONDS = 0.006
@@ -27,11 +28,13 @@ _BURST_BYTES, MIN_KERNEL_RATE = 2**16, 4_000_000
 
 _CYCLE_SECONDS, _COMPETITION_SECONDS, _DRAIN_SECONDS = 2.0, 1.0, 0.2
 _DRAIN_GAIN = 0.88
-_STARVED_SHARE = 0.6  # of the time in which the transfers yield, above which they compete
-_MIN_SHARE = 0.25  # of the link's capacity
+_MIN_DRAINED_SHARE = 0.15  # below which other traffic saturates the link
+_MIN_SHARE = 0.15  # of the link's capacity
+_KEPT_SHARE = 0.75  # of the recent mean rate, between two competitions
 _MAX_LOSS_SHARE = 0.02
 _MIN_SEGMENTS_PER_SECOND = 15
 _INTERVAL_SEGMENT_COUNT, _MAX_INTERVAL_SECONDS = 12, 0.15  # fewer acknowledgements are too noisy
+_MIN_FAST_RATE = 40e6
 _DELIVERY_WEIGHT = 0.4  # of an interval in the smoothed rate
 _DELAYED_ACK_SECONDS = 0.045
 _PEAK_SECONDS, _CAPACITY_SECONDS = 0.4, 15.0
@@ -87,13 +90,15 @@ class LinkRate:
         self._peak = _WindowedMaximum(_PEAK_SECONDS)
         self._capacity = _WindowedMaximum(_CAPACITY_SECONDS)
         self._delivered_rate: float | None = None
+        self._mean_rate = 0.0  # the same over a longer time
+        self._round_trips: deque[float] = deque(maxlen=3)  # of the last intervals
         # Of the samples since the last interval.
         self._elapsed_seconds, self._delivered_bytes, self._round_trip_seconds = 0.0, 0, math.inf
         # For how long the queue has exceeded its target, and the shortest round trip meanwhile.
         self._excess_seconds, self._excess_round_trip = 0.0, math.inf
-        self._empty_interval_count, self._starved_share = 0, 0.0
+        self._empty_interval_count = 0
         self._excess_lost_bytes = 0.0  # recently, beyond _MAX_LOSS_SHARE
-        self._has_drained = True  # whether the queue was empty at the end of the last cycle
+        self._drained_share = 1.0  # of the recent drains' time, in which the queue was short
 
     def record_path(self, seconds: float) -> None:
         """Take the shortest round trip of another connection into account."""
@@ -140,24 +145,30 @@ class LinkRate:
         if self._delivered_rate is not None:
             delivered = self._delivered_rate + _DELIVERY_WEIGHT * (delivered - self._delivered_rate)
         self._delivered_rate = delivered
+        self._mean_rate += (1 - 0.5 ** (seconds / _PEAK_SECONDS)) * (delivered - self._mean_rate)
         capacity = max(self._capacity.update_maximum(delivered, seconds), MIN_BYTES_PER_SECOND)
         segment_seconds = sample.segment_bytes / capacity
         # A receiver acknowledges a segment only with the next one, or after its timer.
         noise_seconds = min(2 * sample.connection_count * segment_seconds, _DELAYED_ACK_SECONDS)
         if capacity >= MIN_KERNEL_RATE:  # A burst's last segment waits for the others.
             noise_seconds = max(noise_seconds, _BURST_BYTES / capacity / 4)
-        # A queue divides its link in proportion to the bytes that each sender keeps in it.
+        # A queue divides its link in proportion to each sender's bytes in it: here 1 to 3.
         foreign_seconds = min(self._base_seconds - self.path_seconds, MAX_COMPETING_DELAY_SECONDS)
-        share_seconds = _MIN_SHARE / (1 - _MIN_SHARE) * foreign_seconds
-        target_seconds = max(TARGET_DELAY_SECONDS, 2 * segment_seconds, share_seconds)
+        target_seconds = max(TARGET_DELAY_SECONDS, 2 * segment_seconds, foreign_seconds / 3)
         response_seconds = 2 * (self._base_seconds + target_seconds)
         response_seconds += 3 * min(seconds, _MAX_INTERVAL_SECONDS)
+        # Tunnels and virtual machines stall. On a fast link, a live part is gone before a new rate
+        # could help it, so only a lasting delay counts.
+        self._round_trips.append(round_trip_seconds := self._round_trip_seconds)
+        if capacity >= _MIN_FAST_RATE:
+            round_trip_seconds = min(self._round_trips)
+            response_seconds += 4 * MIN_INTERVAL_SECONDS
         return _Interval(
             seconds,
             delivered,
             self._peak.update_maximum(delivered, seconds),
             capacity,
-            max(self._round_trip_seconds - self._base_seconds - noise_seconds, 0.0),
+            max(round_trip_seconds - self._base_seconds - noise_seconds, 0.0),
             target_seconds,
             response_seconds,
             sample.segment_bytes / response_seconds,
@@ -173,27 +184,25 @@ class LinkRate:
         self._excess_seconds, self._excess_round_trip = 0.0, math.inf
 
     def _compute_rate(self, interval: _Interval, cycle_seconds: float) -> float:
-        may_compete = cycle_seconds < _COMPETITION_SECONDS
-        if may_compete and self._starved_share > _STARVED_SHARE and not self._has_drained:
-            base_seconds = self._base_seconds - self.path_seconds
-            allowed_seconds = max(MAX_COMPETING_DELAY_SECONDS - base_seconds, 0.0)
+        if _is_draining(cycle_seconds - interval.response_seconds / 2):  # The samples lag.
+            has_drained = interval.queue_seconds < interval.target_seconds / 2
+            weight = 1 - 0.5 ** min(interval.seconds / _DRAIN_SECONDS, 1)
+            self._drained_share += weight * (has_drained - self._drained_share)
+        is_starved = self._drained_share < _MIN_DRAINED_SHARE
+        if is_starved and cycle_seconds < _COMPETITION_SECONDS:
+            foreign_seconds = self._base_seconds - self.path_seconds
+            allowed_seconds = max(MAX_COMPETING_DELAY_SECONDS - foreign_seconds, 0.0)
             queue_seconds = max(interval.queue_seconds - allowed_seconds, 0.0)
             interval = interval._replace(queue_seconds=queue_seconds)
-        min_rate = _compute_min_rate(interval)
+        # BBR soon forgets a rate that it may not use, and then regains it only in seconds.
+        min_rate = max(_compute_min_rate(interval), _KEPT_SHARE * self._mean_rate * is_starved)
         if interval.queue_seconds < interval.target_seconds / 3:
-            rate = self._increase_rate(interval)
-        else:
-            self._empty_interval_count = 0
-            rate = self._correct_rate(interval)
-            if cycle_seconds > _CYCLE_SECONDS - _DRAIN_SECONDS:
-                rate = min(rate, _DRAIN_GAIN * interval.delivered_rate)
-            rate = max(rate, min_rate)
-        if not may_compete:
-            self._has_drained = interval.queue_seconds < interval.target_seconds / 3
-            is_starved = interval.queue_seconds > interval.target_seconds or rate == min_rate
-            weight = min(interval.seconds / _COMPETITION_SECONDS, 0.5)
-            self._starved_share += 1.5 * weight * (is_starved - self._starved_share)
-        return rate
+            return self._increase_rate(interval)
+        self._empty_interval_count = 0
+        rate = self._correct_rate(interval)
+        if _is_draining(cycle_seconds):
+            rate = min(rate, _DRAIN_GAIN * interval.delivered_rate)
+        return max(rate, min_rate)
 
     def _increase_rate(self, interval: _Interval) -> float:
         """The longer the queue has been empty, the faster the rate rises."""
@@ -210,10 +219,20 @@ class LinkRate:
         excess_seconds = interval.queue_seconds - interval.target_seconds
         if excess_seconds <= 0 and math.isinf(self.bytes_per_second):
             return math.inf
-        if interval.delivered_rate < 0.85 * interval.peak_rate:  # Other traffic has arrived.
+        delivered_rate = interval.delivered_rate
+        if interval.capacity_rate >= _MIN_FAST_RATE:
+            if excess_seconds < 0:
+                delivered_rate = max(
+                    delivered_rate, min(self.bytes_per_second, 0.9 * interval.peak_rate)
+                )
+        elif delivered_rate < 0.85 * interval.peak_rate:  # Other traffic has arrived.
             excess_seconds += 2 * interval.target_seconds
         gain = max(1 - excess_seconds / interval.response_seconds, 0.5)
-        return gain * interval.delivered_rate + interval.fairness_rate
+        return gain * delivered_rate + interval.fairness_rate
+
+
+def _is_draining(cycle_seconds: float) -> bool:
+    return cycle_seconds % _CYCLE_SECONDS > _CYCLE_SECONDS - _DRAIN_SECONDS
 
 
 def _compute_min_rate(interval: _Interval) -> float:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 
 import msgspec
 
@@ -13,7 +14,7 @@ from refbank.quorum import compute_majority
 from refbank.server.cluster.coordinator import Coordinator
 
 DISK_USAGE_PATH = "/internal/part-types/{part_type}/disk-usage"
-_CALL_TIMEOUT_SECONDS = 5.0
+_CALL_TIMEOUT_SECONDS, _FIRST_TIMEOUT_SECONDS = 5.0, 0.5
 
 
 class DiskUsage(msgspec.Struct, frozen=True):
@@ -21,14 +22,16 @@ class DiskUsage(msgspec.Struct, frozen=True):
     free_bytes: int  # for uploads, after the running moves
 
 
-async def _request_usage(coordinator: Coordinator, member: Member, name: str) -> DiskUsage | None:
+async def _request_usage(
+    coordinator: Coordinator, member: Member, name: str, timeout_seconds: float
+) -> DiskUsage | None:
     """Return None if the node is down. For one that does not answer, its heartbeat stands in."""
     peers = coordinator.peers
     if (state := peers.get_state(member)) is None:
         return None
     try:
         path = DISK_USAGE_PATH.format(part_type=name)
-        body = await peers.call_peer(member, "GET", path, timeout_seconds=_CALL_TIMEOUT_SECONDS)
+        body = await peers.call_peer(member, "GET", path, timeout_seconds=timeout_seconds)
         usage = msgspec.json.decode(body, type=DiskUsage)
     except RefbankError:
         moves = coordinator.catalog.moves.values()
@@ -40,10 +43,19 @@ async def _request_usage(coordinator: Coordinator, member: Member, name: str) ->
 
 async def check_move_space(coordinator: Coordinator, part_type: PartType, group: str) -> int:
     """Return the size of the part type's files. Raise ConflictError unless `group` has room."""
+    with contextlib.suppress(ConflictError):  # A stalled target node delays only a refusal.
+        return await _check_space(coordinator, part_type, group, _FIRST_TIMEOUT_SECONDS)
+    return await _check_space(coordinator, part_type, group, _CALL_TIMEOUT_SECONDS)
+
+
+async def _check_space(
+    coordinator: Coordinator, part_type: PartType, group: str, target_timeout_seconds: float
+) -> int:
     catalog, name, dimension = coordinator.catalog, part_type.name, part_type.dimension
     sources, targets = catalog.list_group(part_type.group), catalog.list_group(group)
     usages = await asyncio.gather(
-        *(_request_usage(coordinator, member, name) for member in [*sources, *targets])
+        *(_request_usage(coordinator, m, name, _CALL_TIMEOUT_SECONDS) for m in sources),
+        *(_request_usage(coordinator, m, name, target_timeout_seconds) for m in targets),
     )
     byte_count = max((usage.stored_bytes for usage in usages[: len(sources)] if usage), default=0)
     removal_bytes = 0

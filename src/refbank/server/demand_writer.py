@@ -154,7 +154,10 @@ class DemandWriter:
         cores, rates = self._estimate_demands(loads, names)
         cores = self._core_samples.confirm_values(cores, now)
         rates = self._rate_samples.confirm_values(rates, now)
-        rises = self._surge_filter.list_rises(self._catalog.demands, cores)
+        # A later voter has few samples, and must not take their noise for a stalled writer.
+        rises = (self._core_filter if rank else self._surge_filter).list_rises(
+            self._catalog.demands, cores
+        )
         await self._write_changes(
             rises,
             self._rate_filter.list_rises(self._catalog.rates, rates),

@@ -2,6 +2,10 @@
 
 Each runs over a list of visitors, and writes a mask for each. An entry is 8 times a slot's number
 within a chunk of slots.
+
+Products cost most with AVX2, so there the plane's margin chooses where a visitor starts. A small
+one selects the short stage, which tests 20 axes in place of the first stage. A large one skips the
+first stage, which would rarely reject the half.
 """
 
 from __future__ import annotations
@@ -11,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from numba import int32, uint16
 
-from refbank.compute.compiler import compile_function, compile_inline
+from refbank.compute.compiler import compile_function, compile_in_caller, compile_inline
 from refbank.compute.simd import (
     Vector,
     compare_at_most,
@@ -32,16 +36,20 @@ from refbank.search.cpu.format.layout import (
     QUARTER_ROWS,
     REACH_FACTOR,
     SCALE_VECTOR,
+    SHORT_AXES,
     TABLE_BASE_VECTOR,
     TABLE_STEP_VECTOR,
     TERM_VECTOR,
 )
 from refbank.search.cpu.query.workspace import (
     CHUNK_SLOTS,
-    HEAD_SECTION_BYTES,
+    FIRST_OFFSETS,
     HEAD_SLOT_BYTES,
-    LANE_OFFSETS,
     LIST_ENTRIES,
+    MIDDLE_OFFSETS,
+    SECOND_OFFSETS,
+    SHORT_OFFSETS,
+    SHORT_PAIR,
     SLOT_STAGE,
     get_plane_slot,
 )
@@ -55,8 +63,10 @@ from refbank.search.cpu.runtime.head_products import (
     combine_table_rows,
     fill_padding,
     hide_pointer,
+    keep_where_below,
     load_entries,
     load_rows,
+    multiply_narrow,
     multiply_pairs,
     multiply_rows,
     prefetch_lines,
@@ -64,6 +74,7 @@ from refbank.search.cpu.runtime.head_products import (
     store_pass_mask,
     truncate_thresholds,
 )
+from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS
 
 ENTRY_SCALE = 8  # An entry is the byte offset of a slot's pairs, and an eighth of the others'.
 SECOND_THRESHOLDS = (CHUNK_SLOTS + 11) * HEAD_SLOT_BYTES
@@ -74,7 +85,9 @@ SECOND_CODES = FIRST_CODES + LEAF_ROWS * HEAD_AXES + LEAF_VECTOR_BYTES
 # The lists of a block's halves are followed by the masks of their low and of their high quarters.
 LOW_MASKS = BLOCK_HALVES * LIST_ENTRIES + 96
 HIGH_MASKS = 2 * LOW_MASKS
-_LANE_OFFSETS = HEAD_SECTION_BYTES + LANE_OFFSETS
+# With a choice of stages, `half_masks` has the halves of the short stage, and then these.
+FIRST_STAGE_MASKS, SECOND_STAGE_MASKS = LIST_ENTRIES, 2 * LIST_ENTRIES
+_CENTER_LINE_BYTES, _MIDDLE_AXES = 4 * BLOCK_HALVES, HEAD_AXES - SHORT_AXES
 _FIRST_INDICES, _INDICES = tuple(range(FIRST_TILE)), tuple(range(TILE))
 
 
@@ -83,6 +96,7 @@ class PlaneTest(NamedTuple):
     records: Pointer
     thresholds: Pointer
     has_first_stage: bool
+    has_stage_choice: bool
 
 
 @compile_inline
@@ -93,6 +107,28 @@ def _get_codes(entry: int, codes: Pointer) -> Pointer:
 @compile_inline
 def load_word(start: Pointer, offset: int) -> np.int32:
     return np.int32(cast_pointer(start + offset, int32)[0])
+
+
+@compile_inline
+def _load_slot_word(entry: int, words: Pointer) -> np.int32:
+    return load_word(words, entry)
+
+
+@compile_in_caller
+def _multiply_range(
+    matrix: Pointer,
+    stride: int,
+    first_axis: int,
+    axis_count: int,
+    entries: tuple[int, ...],
+    codes: tuple[Pointer, ...],
+    lane_offsets: Pointer,
+) -> tuple[Vector, ...]:
+    """Return AVX2's products of 16 rows with each slot, on a constant range of axes."""
+    offsets = map_tuple(_load_slot_word, entries, lane_offsets)
+    products: tuple[Vector, ...]
+    (products,) = multiply_narrow(matrix, stride, 1, codes, first_axis, axis_count, offsets)
+    return products
 
 
 @compile_inline
@@ -137,11 +173,13 @@ def _test_plane(
     entry: int,
     codes: Pointer,
     first: Vector,
+    middle: Vector,
     second: Vector,
     index: int,
     test: PlaneTest,
     masks: Pointer,
 ) -> int:
+    """`first` and `second` are the stages' products with the centers; `first` includes `middle`."""
     slot, record = (
         get_plane_slot(codes),
         cast_pointer(test.records + ENTRY_SCALE * entry, SLOT_STAGE),
@@ -151,7 +189,15 @@ def _test_plane(
     # The codes' offset cancels in integers. No margin would cover its rounding in float32.
     products = convert_to_float(add_integers(first, second))
     bounds = products * (_load_field(test, SCALE_VECTOR) * slot.scale)
-    masks[index] = compare_at_most(slot.term, bounds + (limits * REACH_FACTOR + supports))
+    bounds += limits * REACH_FACTOR + supports
+    halves = compare_at_most(slot.term, bounds)
+    if HAS_NARROW_SUMS and test.has_stage_choice:
+        later = halves & compare_at_most(slot.first_stage_term, bounds)
+        second = add_integers(second, keep_where_below(middle, bounds, slot.first_stage_term))
+        last = later & compare_at_most(slot.second_stage_term, bounds)
+        masks[FIRST_STAGE_MASKS + index], masks[SECOND_STAGE_MASKS + index] = later ^ last, last
+        halves ^= later
+    masks[index] = halves
 
     excesses = (_load_field(test, TERM_VECTOR) - limits) * _load_field(test, INVERSE_SCALE_VECTOR)
     thresholds = excesses * slot.inverse_unit + slot.threshold_offset
@@ -162,21 +208,51 @@ def _test_plane(
     return 0
 
 
+@compile_inline
+def _add_vectors(first: Vector, second: Vector) -> Vector:
+    return add_integers(first, second)
+
+
 @compile_function
-def test_planes(scan: StructPointer, block: Pointer, count: int, has_first_stage: bool) -> None:
+def test_planes(
+    scan: StructPointer, block: Pointer, count: int, has_first_stage: bool, has_stage_choice: bool
+) -> None:
     """Write each visitor's mask of the block's halves within reach, and its thresholds for them."""
     centers, visitors, masks = block + BLOCK_CENTERS, scan.visitors, scan.half_masks
-    rows = load_rows(centers, centers + BLOCK_HALVES * HEAD_AXES, 4 * BLOCK_HALVES)
-    test, slot_codes = PlaneTest(block, scan.records, scan.thresholds, has_first_stage), scan.codes
+    middle_centers = centers + BLOCK_HALVES * SHORT_AXES
+    second_centers, stride = centers + BLOCK_HALVES * HEAD_AXES, _CENTER_LINE_BYTES
+    rows, slot_codes, pairs = load_rows(centers, second_centers, stride), scan.codes, scan.pairs
+    test = PlaneTest(block, scan.records, scan.thresholds, has_first_stage, has_stage_choice)
     upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
     for start in range(0, count, TILE):
         prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
         entries = load_entries(visitors + start, TILE)
         codes = map_tuple(_get_codes, entries, slot_codes)
-        biases, zeros = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
-        first, second = multiply_rows(rows, codes, HEAD_AXES, _LANE_OFFSETS, biases, zeros)
-        map_tuple(_test_plane, entries, codes, first, second, _INDICES, test, masks + start)
+        if HAS_NARROW_SUMS:
+            short = _multiply_range(
+                centers, stride, 0, SHORT_AXES, entries, codes, pairs + SHORT_OFFSETS
+            )
+            middle = _multiply_range(
+                middle_centers,
+                stride,
+                SHORT_AXES,
+                _MIDDLE_AXES,
+                entries,
+                codes,
+                pairs + MIDDLE_OFFSETS,
+            )
+            first = map_tuple(_add_vectors, short, middle)
+            second = _multiply_range(
+                second_centers, stride, HEAD_AXES, HEAD_AXES, entries, codes, pairs + SECOND_OFFSETS
+            )
+        else:
+            biases, middle = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
+            first, second = multiply_rows(rows, codes, HEAD_AXES, biases, middle)
+        map_tuple(_test_plane, entries, codes, first, middle, second, _INDICES, test, masks + start)
     fill_padding(masks + count, 0)
+    if HAS_NARROW_SUMS and has_stage_choice:
+        fill_padding(masks + (FIRST_STAGE_MASKS + count), 0)
+        fill_padding(masks + (SECOND_STAGE_MASKS + count), 0)
     scan.prefetched_bytes = prefetched
 
 
@@ -190,17 +266,20 @@ def _test_quarters(
     return 0
 
 
-@compile_function
-def scan_first_stage(
+@compile_in_caller
+def _scan_half(
     scan: StructPointer,
     leaf_rows: Pointer,
     pairs: Pointer,
     half: int,
     visitors: Pointer,
     count: int,
+    axis_count: int,
+    slot_pairs: Pointer,
+    lane_offsets: Pointer,
 ) -> None:
     """Write the visitors' masks for both quarters of a half, and prefetch for the next block."""
-    matrix, slot_codes, slot_pairs = leaf_rows + FIRST_CODES, scan.codes, scan.pairs
+    matrix, slot_codes = leaf_rows + FIRST_CODES, scan.codes
     rows = load_rows(matrix, matrix + 4 * QUARTER_ROWS, LINE_BYTES)
     low_pairs, high_pairs = load_vector(pairs, 16), load_vector(pairs + QUARTER_ROWS, 16)
     thresholds, list_end = hide_pointer(scan.thresholds + 4 * half), visitors + count
@@ -216,12 +295,34 @@ def scan_first_stage(
         codes = map_tuple(_get_codes, entries, slot_codes)
         low = map_tuple(_multiply_pairs, entries, slot_pairs, low_pairs)
         high = map_tuple(_multiply_pairs, entries, slot_pairs, high_pairs)
-        low, high = multiply_rows(rows, codes, 0, _LANE_OFFSETS, low, high)
+        if HAS_NARROW_SUMS:
+            offsets = map_tuple(_load_slot_word, entries, lane_offsets)
+            products = multiply_narrow(matrix, LINE_BYTES, 2, codes, 0, axis_count, offsets)
+            low = map_tuple(_add_vectors, low, products[0])
+            high = map_tuple(_add_vectors, high, products[1])
+        else:
+            low, high = multiply_rows(rows, codes, 0, low, high)
         map_tuple(_test_quarters, entries, low, high, _FIRST_INDICES, thresholds, visitors)
         visitors = visitors + FIRST_TILE
     fill_padding(list_end + LOW_MASKS, 0)
     fill_padding(list_end + HIGH_MASKS, 0)
     scan.prefetched_leaf_bytes = prefetched
+
+
+@compile_function
+def scan_short_stage(
+    scan: StructPointer, rows: Pointer, pairs: Pointer, half: int, visitors: Pointer, count: int
+) -> None:
+    slot_pairs, offsets = scan.pairs + SHORT_PAIR, scan.pairs + SHORT_OFFSETS
+    _scan_half(scan, rows, pairs, half, visitors, count, SHORT_AXES, slot_pairs, offsets)
+
+
+@compile_function
+def scan_first_stage(
+    scan: StructPointer, rows: Pointer, pairs: Pointer, half: int, visitors: Pointer, count: int
+) -> None:
+    offsets = scan.pairs + FIRST_OFFSETS
+    _scan_half(scan, rows, pairs, half, visitors, count, HEAD_AXES, scan.pairs, offsets)
 
 
 @compile_inline
@@ -258,7 +359,9 @@ def scan_second_stage(
 
     It starts again from axis 0, because the first stage's sums would overflow the L1 cache.
     """
-    rows = load_rows(leaf_rows + FIRST_CODES, leaf_rows + SECOND_CODES, LINE_BYTES)
+    first_rows, second_rows = leaf_rows + FIRST_CODES, leaf_rows + SECOND_CODES
+    rows = load_rows(first_rows, second_rows, LINE_BYTES)
+    first_offsets, second_offsets = scan.pairs + FIRST_OFFSETS, scan.pairs + SECOND_OFFSETS
     row_pairs, slot_codes, slot_pairs = load_vector(pairs, QUARTER_ROWS), scan.codes, scan.pairs + 4
     thresholds = hide_pointer(scan.thresholds + (SECOND_THRESHOLDS + 4 * half))
     upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
@@ -267,11 +370,17 @@ def scan_second_stage(
         prefetched = _advance_prefetch(upcoming, prefetched, end, PREFETCH_PAIR_BYTES)
         visitors, masks, saved = hide_pointer(visitors), hide_pointer(masks), hide_pointer(saved)
         entries = load_entries(visitors, TILE)
-        codes, zeros = (
-            map_tuple(_get_codes, entries, slot_codes),
-            map_tuple(_broadcast_zero, entries),
-        )
-        first, second = multiply_rows(rows, codes, HEAD_AXES, _LANE_OFFSETS, zeros, zeros)
+        codes = map_tuple(_get_codes, entries, slot_codes)
+        if HAS_NARROW_SUMS:
+            first = _multiply_range(
+                first_rows, LINE_BYTES, 0, HEAD_AXES, entries, codes, first_offsets
+            )
+            second = _multiply_range(
+                second_rows, LINE_BYTES, HEAD_AXES, HEAD_AXES, entries, codes, second_offsets
+            )
+        else:
+            zeros = map_tuple(_broadcast_zero, entries)
+            first, second = multiply_rows(rows, codes, HEAD_AXES, zeros, zeros)
         map_tuple(
             _test_quarter,
             entries,

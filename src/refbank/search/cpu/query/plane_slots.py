@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import numpy as np
-from numba import int8, int32, int64, uint16
+from numba import int32, int64, uint16
 
 from refbank.compute.compiler import compile_function, compile_inline
 from refbank.compute.simd import (
@@ -34,6 +34,7 @@ from refbank.search.cpu.format.layout import (
     PLANE_AXES,
     REACH_FACTOR,
     SCALE_VECTOR,
+    SHORT_AXES,
     count_block_bytes,
 )
 from refbank.search.cpu.format.projection import (
@@ -44,7 +45,11 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.query.stages import get_slot_codes
 from refbank.search.cpu.query.workspace import (
-    LANE_OFFSETS,
+    FIRST_OFFSETS,
+    MIDDLE_OFFSETS,
+    SECOND_OFFSETS,
+    SHORT_OFFSETS,
+    SHORT_PAIR,
     get_head_codes,
     get_head_pairs,
     get_plane_slot,
@@ -52,12 +57,16 @@ from refbank.search.cpu.query.workspace import (
 )
 from refbank.search.cpu.runtime.head_products import PRODUCT_OFFSET, store_integers
 from refbank.search.cpu.runtime.leaf_products import compute_query_scale
-from refbank.search.cpu.runtime.products import multiply_tile
+from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS, multiply_tile
 
 GROUP_HALVES = 2 * BLOCK_HALVES
 MAX_SCALE_DIVISOR = 1024
 # In units of the integer sums: truncation, and the rounding of the threshold and of the scale.
 THRESHOLD_MARGIN = 8
+# The share of the squared reach that a half's plane leaves predicts the stage that rejects the
+# half. From these shares on, AVX2 starts at the first and at the second stage instead of the short
+# one. Any values are valid; see journal/search-avx2.md.
+FIRST_STAGE_SHARE, SECOND_STAGE_SHARE = 0.25, 0.53
 
 
 @compile_inline
@@ -73,6 +82,29 @@ def choose_head_scale(anchors: StructPointer, coordinates: Pointer) -> tuple[np.
         return scale, int64(0)
     divisor = int64(min(ratio, MAX_SCALE_DIVISOR))
     return np.float32(np.float64(anchors.scale_unit) / divisor), divisor
+
+
+@compile_inline
+def _compute_lane_offsets(codes: Pointer, start: int, end: int) -> int:
+    """Return the `lane_offsets` of `multiply_narrow` for `codes[start:end]`."""
+    even_sum = odd_sum = 0
+    for axis in range(start, end, 4):
+        even_sum += codes[axis] + codes[axis + 1]
+        odd_sum += codes[axis + 2] + codes[axis + 3]
+    return -CODE_OFFSET * odd_sum << 16 | -CODE_OFFSET * even_sum & 0xFFFF
+
+
+@compile_inline
+def _encode_narrow_fields(codes: Pointer, pairs: Pointer, divisor: int) -> None:
+    """Set AVX2's fields after the `pairs` of a slot with the 64 `codes`."""
+    square = np.float64(pairs[0] >> 16) ** 2
+    for axis in range(SHORT_AXES, HEAD_AXES):
+        square += int64(codes[axis]) ** 2
+    pairs[SHORT_PAIR // 4] = int64(np.ceil(np.sqrt(square))) << 16 | divisor
+    pairs[SHORT_OFFSETS // 4] = _compute_lane_offsets(codes, 0, SHORT_AXES)
+    pairs[MIDDLE_OFFSETS // 4] = _compute_lane_offsets(codes, SHORT_AXES, HEAD_AXES)
+    pairs[FIRST_OFFSETS // 4] = _compute_lane_offsets(codes, 0, HEAD_AXES)
+    pairs[SECOND_OFFSETS // 4] = _compute_lane_offsets(codes, HEAD_AXES, PLANE_AXES)
 
 
 @compile_inline
@@ -93,13 +125,11 @@ def encode_pairs(
             pairs[stage] = int64(tail) << 16 | divisor
         else:
             slot.is_eligible = False
-        codes, even_bias = get_slot_codes(record), 0
-        store_integers(head_codes + stage * HEAD_AXES, load_vector(codes, HEAD_AXES))
-        for axis in range(0, HEAD_AXES, 4):
-            even_bias -= CODE_OFFSET * (codes[axis] + codes[axis + 1])
-        lane_offsets = cast_pointer(cast_pointer(slot, int8) + LANE_OFFSETS, int32)
-        lane_offsets[stage] = (record.bias - even_bias) << 16 | even_bias & 0xFFFF
+        codes = load_vector(get_slot_codes(record), HEAD_AXES)
+        store_integers(head_codes + stage * HEAD_AXES, codes)
         bias += record.bias * (PRODUCT_OFFSET // CODE_OFFSET)
+    if HAS_NARROW_SUMS:
+        _encode_narrow_fields(head_codes, pairs, divisor)
     factor = get_slot_stage(workspace, cell, 0, slot_index).factor
     slot.scale, slot.inverse_unit = factor / -2, np.float32(-1) / factor
     slot.bias, slot.threshold_offset = bias, -bias - THRESHOLD_MARGIN
@@ -142,6 +172,10 @@ def combine_anchors(
             margin += RELATIVE_MARGIN * abs(score_term)
             plane_slot.term = term + (NORMAL_SCALE - 1) / 2 * mean_square - margin
             plane_slot.weights = weights
+            if HAS_NARROW_SUMS:
+                reach = REACH_FACTOR * (workspace.slots[first + index].limit + score_term)
+                plane_slot.first_stage_term = plane_slot.term + FIRST_STAGE_SHARE * reach
+                plane_slot.second_stage_term = plane_slot.term + SECOND_STAGE_SHARE * reach
 
 
 @compile_function

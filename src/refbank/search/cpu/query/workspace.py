@@ -105,7 +105,9 @@ HEAD_SECTION_BYTES = (MAX_BATCH_QUERIES + 21) * HEAD_SLOT_BYTES
 PLANE_SLOT = StructType(
     "PlaneSlot",
     table_offsets=int64,  # four uint16
-    lane_offsets=int64,  # for each stage, two int16 values that start AVX2's sums
+    # AVX2 tests a half from the first or from the second stage on if its plane reaches these.
+    first_stage_term=float32,
+    second_stage_term=float32,
     weights=int32,  # four int8
     bias=int32,  # cancels the offset of both stages' products
     term=float32,
@@ -114,7 +116,12 @@ PLANE_SLOT = StructType(
     threshold_offset=float32,
     is_eligible=int32,  # for the integer scan
 )
-LANE_OFFSETS = 8  # the byte offset of that field
+# AVX2's further int32 fields are in the third section, at these byte offsets from a slot's pairs:
+# the short stage's pair, and the `lane_offsets` of `multiply_narrow` for each range of axes.
+_PAIR_ARRAY_BYTES = 8 * (MAX_BATCH_QUERIES + 168)
+SHORT_PAIR, SHORT_OFFSETS = _PAIR_ARRAY_BYTES, _PAIR_ARRAY_BYTES + 4
+FIRST_OFFSETS, SECOND_OFFSETS = 2 * _PAIR_ARRAY_BYTES, 2 * _PAIR_ARRAY_BYTES + 4
+MIDDLE_OFFSETS = 3 * _PAIR_ARRAY_BYTES  # of the first stage's axes after those of the short stage
 CHUNK_SLOTS = 1024  # are scanned together
 LIST_ENTRIES = CHUNK_SLOTS + 64
 SAVED_ENTRIES = LIST_ENTRIES + 21  # avoids cache set conflicts between the two buffers
@@ -147,6 +154,9 @@ HEAD_SCAN = StructType(
     **dict.fromkeys(("entries", "numbers", "group_masks", "visitors"), CPointer(uint16)),
     **dict.fromkeys(("half_masks", "first_lists", "second_lists"), CPointer(uint16)),
     **dict.fromkeys(("second_masks", "positions", "row_masks", "hits"), CPointer(uint16)),
+    # [half]; a half's list is ordered by the stage at which each visitor starts.
+    short_ends=CPointer(int64),
+    first_ends=CPointer(int64),
 )
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
@@ -176,6 +186,7 @@ COUNTERS = StructType(
     first_scans=int64,
     second_scans=int64,
     third_scans=int64,
+    short_scans=int64,
 )
 # The slots of one cell. A thread has its own, and uses the shared ones for a cell that is split.
 SLOT_TABLE = StructType(
@@ -349,8 +360,8 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
 
 
 def _allocate_head_scan(query_count: int) -> Struct:
-    sizes = dict.fromkeys(("visitors", "half_masks", "positions", "row_masks", "hits"), 1)
-    sizes |= {"first_lists": 3 * 17, "second_lists": 33, "second_masks": 2}
+    sizes = dict.fromkeys(("visitors", "positions", "row_masks", "hits"), 1)
+    sizes |= {"half_masks": 3, "first_lists": 3 * 17, "second_lists": 33, "second_masks": 2}
     fields: dict[str, Any] = {
         name: 0 if dtype is None else np.empty(0, dtype)
         for name, dtype in HEAD_SCAN.target_dtypes.items()
@@ -362,6 +373,7 @@ def _allocate_head_scan(query_count: int) -> Struct:
     fields["candidate_counts"] = allocate_aligned(query_count, np.int32)
     fields["thresholds"] = allocate_aligned(2 * HEAD_SLOT_BYTES * LIST_ENTRIES, np.int8)
     fields["list_starts"], fields["list_counts"] = np.zeros((2, 64), np.int64)
+    fields["short_ends"], fields["first_ends"] = np.zeros((2, 16), np.int64)
     fields["saved"] = allocate_aligned(2 * 16 * SAVED_ENTRIES, np.int32)
     fields["tiles"], fields["tile_configuration"] = (
         np.zeros(CHUNK_SLOTS, np.int64),

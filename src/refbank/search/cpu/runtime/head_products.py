@@ -15,6 +15,7 @@ from numba.extending import intrinsic
 
 from refbank.compute.compiler import CPU_FEATURES, INSTRUCTION_SET
 from refbank.compute.simd import (
+    INT1,
     INT8,
     INT16,
     INT32,
@@ -28,6 +29,7 @@ from refbank.compute.simd import (
     emit_shuffle,
 )
 from refbank.search.cpu.runtime.products import (
+    HAS_NARROW_SUMS,
     REGISTER,
     SIGN_BITS,
     WORDS,
@@ -41,7 +43,7 @@ from refbank.search.cpu.runtime.products import (
 
 LANE_COUNT, WORD_COUNT = 16, 8  # rows, and words of 4 axes
 _IS_AVX512, _IS_X86 = INSTRUCTION_SET == "avx512_vnni", REGISTER_LANES > 4
-FIRST_TILE, TILE = 6 if _IS_AVX512 else 4, 4  # patches
+FIRST_TILE, TILE = 6 if _IS_AVX512 else 2 if HAS_NARROW_SUMS else 4, 4  # patches
 # A product of `multiply_rows` exceeds that of the signed codes by this times the patch codes' sum.
 PRODUCT_OFFSET = 0 if INSTRUCTION_SET in ("avx2", "arm_dot_product") else 128
 PREFETCH_PAIR_BYTES = 128
@@ -121,29 +123,18 @@ def _emit_register_tile(
     return [builder.extract_value(outputs, index) for index in range(len(sums))]
 
 
+def _emit_word(builder: Any, pointer: Any, offset: Any) -> Any:
+    word = emit_load(builder, _emit_offset(builder, pointer, offset), INT32)
+    return emit_broadcast(builder, word, REGISTER_LANES)
+
+
 def _emit_memory_tile(
-    builder: Any,
-    matrix: Any,
-    stride: Any,
-    patches: list[Any],
-    offset_distance: int,
-    sums: list[Any],
+    builder: Any, matrix: Any, stride: Any, patches: list[Any], sums: list[Any]
 ) -> list[Any]:
-    """AVX2 adds in 16 bits, as in `leaf_products.py`."""
-    is_narrow, totals = INSTRUCTION_SET == "avx2", [_split_registers(builder, s) for s in sums]
-
-    def emit_word(patch: Any, offset: Any) -> Any:
-        word = emit_load(builder, _emit_offset(builder, patch, offset), INT32)
-        return emit_broadcast(builder, word, REGISTER_LANES)
-
-    initial = totals
-    if is_narrow:
-        initial = [
-            [builder.bitcast(emit_word(patch, offset_distance), WORDS)] * 2 for patch in patches
-        ]
-    variables = [[cgutils.alloca_once_value(builder, value) for value in row] for row in initial]
-    with emit_steps(builder, INT64(4 * WORD_COUNT), 4 * WORD_COUNT if is_narrow else 16) as start:
-        for word in range(WORD_COUNT if is_narrow else 4):
+    totals = [_split_registers(builder, vector) for vector in sums]
+    variables = [[cgutils.alloca_once_value(builder, value) for value in row] for row in totals]
+    with emit_steps(builder, INT64(4 * WORD_COUNT), 16) as start:
+        for word in range(4):
             offset = builder.add(start, INT64(4 * word))
             line = builder.gep(matrix, [builder.mul(builder.lshr(offset, INT64(2)), stride)])
             rows = [
@@ -153,44 +144,26 @@ def _emit_memory_tile(
             if INSTRUCTION_SET == "arm_dot_product":
                 rows = [builder.xor(elements, SIGN_BITS) for elements in rows]
             for patch, patch_variables in zip(patches, variables, strict=True):
-                codes = emit_word(patch, offset)
+                codes = _emit_word(builder, patch, offset)
                 for elements, variable in zip(rows, patch_variables, strict=True):
-                    total = builder.load(variable)
-                    if is_narrow:
-                        products = emit_byte_products(builder, elements, codes)
-                        total = emit_ordered_add(builder, total, products)
-                    else:
-                        total = emit_multiply_add(builder, total, elements, codes, 8)
+                    total = emit_multiply_add(builder, builder.load(variable), elements, codes, 8)
                     builder.store(total, variable)
-    results = [list(map(builder.load, row)) for row in variables]
-    if is_narrow:
-        results = [
-            [emit_widening_add(builder, *pair) for pair in zip(wide, narrow, strict=True)]
-            for wide, narrow in zip(totals, results, strict=True)
-        ]
-    return [emit_concatenation(builder, row) for row in results]
+    return [emit_concatenation(builder, list(map(builder.load, row))) for row in variables]
 
 
 @intrinsic(prefer_literal=True)
 def multiply_rows(
-    typing_context: Any,
-    rows: Any,
-    patches: Any,
-    distance: Any,
-    offset_distance: Any,
-    first: Any,
-    second: Any,
+    typing_context: Any, rows: Any, patches: Any, distance: Any, first: Any, second: Any
 ) -> Any:
     """Return the tuples `first` and `second`, plus each patch's products with the two matrices.
 
     `patches` point to the 32 int8 codes for the first matrix. Those for the second one are
-    `distance` bytes further: 0 or 32. The codes need a `compute_query_scale`. AVX2 starts its
-    16-bit sums from one word for each 32 codes, `offset_distance` bytes after the first code.
+    `distance` bytes further: 0 or 32. AVX2 uses `multiply_narrow` instead.
     """
     result_type = types.UniTuple(first, 2)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        matrices, pointers, *sums = (cgutils.unpack_tuple(builder, values[i]) for i in (0, 1, 4, 5))
+        matrices, pointers, *sums = (cgutils.unpack_tuple(builder, values[i]) for i in (0, 1, 3, 4))
         count, offset = len(pointers), distance.literal_value
         if _IS_AVX512:
             totals = _emit_register_tile(builder, matrices, pointers, offset, sums[0] + sums[1])
@@ -198,14 +171,64 @@ def multiply_rows(
             totals = []
             for side in range(2):
                 codes = [_emit_offset(builder, pointer, side * offset) for pointer in pointers]
-                start = offset_distance.literal_value + (4 - offset if side and offset else 0)
-                totals += _emit_memory_tile(
-                    builder, matrices[side], matrices[2], codes, start, sums[side]
-                )
+                totals += _emit_memory_tile(builder, matrices[side], matrices[2], codes, sums[side])
         sides = [context.make_tuple(builder, first, totals[i : i + count]) for i in (0, count)]
         return context.make_tuple(builder, result_type, sides)
 
-    return result_type(rows, patches, distance, offset_distance, first, second), generate_code
+    return result_type(rows, patches, distance, first, second), generate_code
+
+
+@intrinsic(prefer_literal=True)
+def multiply_narrow(
+    typing_context: Any,
+    matrix: Any,
+    stride: Any,
+    quarter_count: Any,
+    patches: Any,
+    first_axis: Any,
+    axis_count: Any,
+    lane_offsets: Any,
+) -> Any:
+    """Return AVX2's products [quarter][patch] of signed codes, on a constant range of axes.
+
+    `matrix` starts at `first_axis`, and has a line of 16 * `quarter_count` rows times 4 uint8 axes
+    every `stride` bytes. `patches` point to the int8 codes of axis 0. The range must lie in one
+    block of 32 codes with a `compute_query_scale`, because it is added in 16 bits as in
+    `leaf_products.py`. Those sums start from the patch's int32 in `lane_offsets`: two int16 that
+    cancel the rows' offset in the products of the first and of the last two axes of the words.
+    """
+    quarter_type = types.UniTuple(SUMS, len(patches))
+    result_type = types.UniTuple(quarter_type, quarter_count.literal_value)
+    columns = range(result_type.count * LANE_COUNT // REGISTER_LANES)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        pointers, offsets = (cgutils.unpack_tuple(builder, values[i]) for i in (3, 6))
+        sums = [
+            [builder.bitcast(emit_broadcast(builder, offset, REGISTER_LANES), WORDS)] * len(columns)
+            for offset in offsets
+        ]
+        for word in range(axis_count.literal_value // 4):
+            line = builder.gep(values[0], [builder.mul(values[1], INT64(word))])
+            rows = [
+                emit_load(builder, _emit_offset(builder, line, 4 * REGISTER_LANES * c), REGISTER)
+                for c in columns
+            ]
+            for pointer, totals in zip(pointers, sums, strict=True):
+                codes = _emit_word(builder, pointer, first_axis.literal_value + 4 * word)
+                for column in columns:
+                    products = emit_byte_products(builder, rows[column], codes)
+                    totals[column] = emit_ordered_add(builder, totals[column], products)
+        wide = [[emit_widening_add(builder, REGISTER(None), w) for w in row] for row in sums]
+        quarters = [
+            context.make_tuple(
+                builder, quarter_type, [emit_concatenation(builder, r[c : c + 2]) for r in wide]
+            )
+            for c in columns[::2]
+        ]
+        return context.make_tuple(builder, result_type, quarters)
+
+    arguments = matrix, types.int64, quarter_count, patches, first_axis, axis_count, lane_offsets
+    return result_type(*arguments), generate_code
 
 
 @intrinsic
@@ -218,6 +241,17 @@ def broadcast_integer(typing_context: Any, value: Any) -> Any:
 @intrinsic
 def add_integers(typing_context: Any, first: Any, second: Any) -> Any:
     return SUMS(SUMS, SUMS), create_generator(lambda builder, _, *values: builder.add(*values))
+
+
+@intrinsic
+def keep_where_below(typing_context: Any, values: Any, bounds: Any, limit: Any) -> Any:
+    """Return `values` with zero in each lane that `compare_at_most(limit, bounds)` sets."""
+
+    def emit(builder: Any, result_type: Any, vector: Any, right: Any, scalar: Any) -> Any:
+        is_cleared = builder.fcmp_ordered("<=", emit_broadcast(builder, scalar, LANE_COUNT), right)
+        return builder.select(is_cleared, _SUMS(None), vector)
+
+    return SUMS(SUMS, _FLOATS, types.float32), create_generator(emit)
 
 
 @intrinsic
@@ -332,16 +366,17 @@ def _create_shuffle_table() -> bytearray:
     return bytearray((2 * lanes[:, :, None] + np.arange(2)).astype(np.uint8).tobytes())
 
 
-def _emit_compression(context: Any, builder: Any, entries: Any, is_kept: Any) -> Any:
+def _emit_compression(context: Any, builder: Any, entries: Any, kept_bits: Any) -> Any:
     if entries.type.count == 32:
-        name = "llvm.x86.avx512.mask.compress.v32i16"
-        return emit_call(builder, name, entries.type, entries, entries, is_kept)
+        name, is_kept = "llvm.x86.avx512.mask.compress.v32i16", ir.VectorType(INT1, 32)
+        kept = builder.bitcast(builder.trunc(kept_bits, INT32), is_kept)
+        return emit_call(builder, name, entries.type, entries, entries, kept)
     if entries.type.count == 1:
         return entries
     shuffles, byte_type = _create_shuffle_table(), ir.VectorType(INT8, 16)
     constant = ir.ArrayType(INT8, len(shuffles))(shuffles)
     table = context.insert_unique_const(builder.module, "compression_shuffles", constant)
-    offset = builder.mul(builder.zext(builder.bitcast(is_kept, INT8), INT64), INT64(16))
+    offset = builder.mul(kept_bits, INT64(16))
     shuffle = emit_load(builder, _emit_offset(builder, table, offset), byte_type)
     name = "llvm.x86.ssse3.pshuf.b.128" if _IS_X86 else "llvm.aarch64.neon.tbl1.v16i8"
     return emit_call(builder, name, byte_type, builder.bitcast(entries, byte_type), shuffle)
@@ -355,23 +390,30 @@ def select_entries(
 
     The padding of `masks` must be zero. `target` may be `entries`.
     """
-    step = 1 if INSTRUCTION_SET == "portable" else 8
+    # A step tests its masks at once, and then compresses its entries in groups.
+    step = group_size = 1 if INSTRUCTION_SET == "portable" else 8
     if _IS_AVX512 and "+avx512vbmi2" in CPU_FEATURES:
+        step = group_size = 32
+    elif REGISTER_LANES == 8:
         step = 32
-    vector_type, pointer = ir.VectorType(INT16, step), types.CPointer(types.uint16)
+    mask_type, group_type = ir.VectorType(INT16, step), ir.VectorType(INT16, group_size)
+    pointer = types.CPointer(types.uint16)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         total, tested = cgutils.alloca_once_value(builder, INT64(0)), values[3]
         with emit_steps(builder, values[4], step) as start:
-            loaded, flags = (
-                emit_load(builder, builder.gep(p, [start]), vector_type) for p in values[1:3]
-            )
+            flags = emit_load(builder, builder.gep(values[2], [start]), mask_type)
             flags = builder.and_(flags, emit_broadcast(builder, tested, step))
-            is_kept = builder.icmp_unsigned("!=", flags, vector_type(None))
-            packed = _emit_compression(context, builder, loaded, is_kept)
-            _emit_store(builder, builder.gep(values[0], [builder.load(total)]), packed)
-            kept = builder.ctpop(builder.zext(builder.bitcast(is_kept, ir.IntType(step)), INT64))
-            builder.store(builder.add(builder.load(total), kept), total)
+            is_kept = builder.icmp_unsigned("!=", flags, mask_type(None))
+            step_bits = builder.zext(builder.bitcast(is_kept, ir.IntType(step)), INT64)
+            for first in range(0, step, group_size):
+                source = builder.gep(values[1], [builder.add(start, INT64(first))])
+                kept_bits = builder.lshr(step_bits, INT64(first))
+                kept_bits = builder.and_(kept_bits, INT64(2**group_size - 1))
+                loaded = emit_load(builder, source, group_type)
+                packed = _emit_compression(context, builder, loaded, kept_bits)
+                _emit_store(builder, builder.gep(values[0], [builder.load(total)]), packed)
+                builder.store(builder.add(builder.load(total), builder.ctpop(kept_bits)), total)
         return builder.load(total)
 
     return types.int64(pointer, pointer, pointer, types.uint16, types.int64), generate_code

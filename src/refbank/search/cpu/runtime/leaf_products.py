@@ -15,7 +15,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from refbank.compute.compiler import INSTRUCTION_SET, compile_inline
+from refbank.compute.compiler import compile_inline
 from refbank.compute.simd import (
     INT8,
     INT16,
@@ -33,6 +33,7 @@ from refbank.compute.simd import (
 )
 from refbank.compute.structs import Pointer
 from refbank.search.cpu.runtime.products import (
+    HAS_NARROW_SUMS,
     QUERY_CODE_LIMIT,
     STEP_BYTES,
     emit_byte_products,
@@ -43,7 +44,6 @@ from refbank.search.cpu.runtime.products import (
     multiply_tile,
 )
 
-_HAS_NARROW_SUMS = INSTRUCTION_SET == "avx2"
 _ROW_COUNT, _BLOCK_BYTES = 64, 2 * STEP_BYTES
 # A 16-bit lane receives 16 products of a block, with row codes of a magnitude up to 128. The query
 # codes' magnitudes may thus sum to 255, of which rounding adds at most 8.
@@ -76,7 +76,7 @@ def compute_query_scale(values: Pointer, length: int, min_magnitude: np.float32)
         if start + STEP_BYTES < length:
             second = clear_signs(load_vector(values + (start + STEP_BYTES), STEP_BYTES))
             magnitudes, sums = select_maximum(magnitudes, second), sums + second
-        if _HAS_NARROW_SUMS:
+        if HAS_NARROW_SUMS:
             ratio = np.float32(QUERY_CODE_LIMIT / _MAX_CODE_SUM)
             magnitudes = select_maximum(magnitudes, _sum_narrow_lanes(sums) * ratio)
     return np.float32(reduce_maximum(magnitudes) / np.float32(QUERY_CODE_LIMIT))
@@ -180,7 +180,7 @@ def multiply_leaf(
 
     Each bias must be -128 times the sum of its query's codes.
     """
-    if _HAS_NARROW_SUMS:
+    if HAS_NARROW_SUMS:
         return _multiply_in_blocks(
             matrix, byte_count, queries, biases, prefetch_start, prefetch_step
         )

@@ -28,6 +28,8 @@ from refbank.compute.simd import (
     emit_shuffle,
 )
 
+# Whether a scan of rows adds its products in 16 bits; see `leaf_products.py`.
+HAS_NARROW_SUMS = INSTRUCTION_SET == "avx2"
 # AVX2's vpmaddubsw saturates the sum of two byte products at 32767, and 2 * 255 * 64 is less.
 QUERY_CODE_LIMIT = 64 if INSTRUCTION_SET == "avx2" else 127
 STEP_BYTES = 16

@@ -12,6 +12,7 @@ from refbank.search.cpu.format import layout
 from refbank.search.cpu.format.scope import get_scopes
 from refbank.search.cpu.query import query, workspace
 from refbank.search.cpu.query.plane_slots import THRESHOLD_MARGIN
+from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS
 from refbank.search.cpu.runtime.tiles import request_tiles
 
 from .test_leaf_planes import (
@@ -40,15 +41,18 @@ def read_slots(index, patches):
     slot_count = count_work(index, patches)[1]["slots"]
     table = workspace._idle_workspaces[-1][1].get_field("slot_table")
     slots, sections = table.get_field("slots")[:slot_count], table.get_field("head_slots")
-    codes, records, pairs = sections.reshape(3, -1)
+    _, records, pairs = sections.reshape(3, -1)
     record_dtype = workspace.PLANE_SLOT.record_dtype
     records = np.ndarray(slot_count, record_dtype, records, strides=workspace.HEAD_SLOT_BYTES)
+    stages = table.get_field("stages")[: 2 * workspace.MAX_BATCH_QUERIES * 64].reshape(2, -1, 64)
+    headers, codes = np.split(stages[:, :slot_count], [workspace.SLOT_STAGE_BYTES], axis=2)
+    multipliers = np.rint(headers.copy().view(np.float32)[:, :, 0] / (-2 * records["scale"]))
     fields = {
         "patch": patches[slots["query"]],
         "error": slots["error"].astype(np.float64),
         "gap": slots["residual_gap"].astype(np.float64),
         "score_term": slots["term"].astype(np.float64),
-        "codes": codes.reshape(-1, layout.PLANE_AXES)[:slot_count].astype(np.float64),
+        "codes": np.hstack(codes * multipliers[:, :, None].astype(np.float64)),
         "pairs": pairs.view(np.int16).reshape(-1, 2, 2)[:slot_count].astype(np.float64),
         "anchors": records["table_offsets"].copy().view(np.uint16).reshape(-1, 4) // 16,
         "weights": records["weights"].copy().view(np.int8).reshape(-1, 4).astype(np.float64),
@@ -135,6 +139,8 @@ def sample_case(rng, kind, dimension, row_count):
         rows *= 10 ** rng.uniform(-4, 0, (row_count, 1))
     elif kind == "duplicates":
         rows = rng.choice(rows[:3], row_count)
+    elif kind == "large_second_stage":  # AVX2's larger multiplier is then that stage's.
+        rows[:, :32] *= 0.02
     elif kind == "large_tails":
         rows[:, :64] *= 10 ** rng.uniform(-3, -1)
     first, second = rows[rng.integers(row_count, size=(2, 64))]
@@ -143,7 +149,8 @@ def sample_case(rng, kind, dimension, row_count):
     return rows, first + steps * (second - first)
 
 
-KINDS = "features", "exact_codes", "collinear", "mixed_norms", "duplicates", "large_tails"
+KINDS = "features", "exact_codes", "collinear", "mixed_norms", "duplicates"
+KINDS += "large_second_stage", "large_tails"
 
 
 def build_case(kind, scale):
@@ -172,6 +179,14 @@ def test_filters_admit_an_only_live_row_at_its_distance(monkeypatch, kind, uses_
         view = index.exclude_rows(np.isin(np.arange(len(rows)), row_id, invert=True).take)
         bounds = compute_distances(patches, np.broadcast_to(rows[row_id], patches.shape))
         assert np.all(search_without_seeds(view, patches, bounds) == row_id)
+
+
+@pytest.mark.skipif(not HAS_NARROW_SUMS, reason="only AVX2 has a scale for each stage")
+def test_second_stage_has_a_finer_scale_if_its_coordinates_are_smaller():
+    index, _, patches = build_case("features", 1.0)
+    codes = read_slots(index, patches)["codes"].astype(np.int64)
+    first, second = (np.gcd.reduce(stage, axis=1) for stage in np.split(codes, 2, axis=1))
+    assert np.median(second) <= np.median(first) / 2
 
 
 def test_plane_admits_a_row_that_is_tiny_beside_its_leaf_scale():

@@ -40,6 +40,7 @@ def test_path_is_exact(instruction_set):
             "test_separators.py",
             "test_far_data.py",
             "test_leaf_planes.py",
+            "test_leaf_plane_margins.py",
             "test_simd.py",
         )
     ]

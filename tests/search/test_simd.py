@@ -9,8 +9,18 @@ from numpy.testing import assert_array_equal
 from refbank.compute import simd
 from refbank.errors import InvalidInputError
 from refbank.search import concatenate_patches
-from refbank.search.cpu.runtime.leaf_products import compute_query_scale, multiply_leaf
-from refbank.search.cpu.runtime.products import QUERY_CODE_LIMIT, multiply_nibbles, multiply_tile
+from refbank.search.cpu.runtime.head_products import CONTINUES_SUMS, multiply_stage
+from refbank.search.cpu.runtime.leaf_products import (
+    compute_query_scale,
+    multiply_leaf,
+    multiply_quarter,
+)
+from refbank.search.cpu.runtime.products import (
+    HAS_NARROW_SUMS,
+    QUERY_CODE_LIMIT,
+    multiply_nibbles,
+    multiply_tile,
+)
 from refbank.vectors import convert_to_rows
 
 
@@ -120,30 +130,79 @@ def test_integer_products_of_extreme_codes(rng, matrix_type, matrix_range, query
         assert_array_equal(products, expected.astype(np.float32))
 
 
-def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
-    @numba.njit
-    def quantize_query(values, codes):
-        codes[:] = np.rint(values / compute_query_scale(get_pointer(values), len(values), 1e-16))
+@numba.njit
+def quantize_query(values, codes):
+    codes[:] = np.rint(values / compute_query_scale(get_pointer(values), len(values), 1e-16))
 
+
+def iterate_extreme_products(rng, axis_count):
+    """Yield a leaf, query codes and their products, which reach both limits of a 16-bit lane."""
+    axes, codes = np.arange(axis_count), np.empty(axis_count, np.int8)
+    # AVX2 rounds these up by nearly 0.5 each, so that the codes of one lane sum to 254.
+    rounded_up = np.where(axes % 32 == 0, 247 - 15 * 15.501, np.where(axes & 2, 0, 15.501))
+    for weights in [1, axes & 2, ~axes & 2, axes >= axis_count - 32, axes < 2, rounded_up] * 20:
+        signs = np.where(rng.random(axis_count) < rng.choice([0, 0.5, 1]), -1, 1)
+        noise = rng.uniform(1, rng.choice([1, 1.02]), axis_count)
+        values = (signs * weights * noise).astype(np.float32)
+        rows = rng.integers(256, size=(64, axis_count), dtype=np.uint8)
+        rows[:2] = 255 * (signs > 0), 255 * (signs < 0)
+        quantize_query(values, codes)
+        assert np.abs(codes).max() >= 15
+        yield (
+            rows.reshape(64, -1, 4).swapaxes(0, 1).copy(),
+            codes,
+            (rows.astype(np.int64) - 128) @ codes,
+        )
+
+
+def test_query_scale_keeps_the_products_of_a_leaf_from_overflowing(rng):
     @numba.njit
     def multiply_codes(matrix, codes, bias, products):
         rows, biases = get_pointer(matrix), (bias,)
         (sums,) = multiply_leaf(rows, len(codes), (get_pointer(codes),), biases, rows, 0)
         simd.store_vector(get_pointer(products), simd.convert_to_float(sums))
+        (sums,) = multiply_quarter(rows, len(codes), (get_pointer(codes),), biases)
+        simd.store_vector(get_pointer(products) + 64, simd.convert_to_float(sums))
 
-    products = np.empty(64, np.float32)
+    products = np.empty(64 + 16, np.float32)
     for axis_count in 16, 32, 48, 256:
-        axes, codes = np.arange(axis_count), np.empty(axis_count, np.int8)
-        for weights in [1, axes & 2, ~axes & 2, axes >= axis_count - 32, axes < 2] * 20:
-            signs = np.where(rng.random(axis_count) < rng.choice([0, 0.5, 1]), -1, 1)
-            values = (signs * weights * rng.uniform(1, 1.02, axis_count)).astype(np.float32)
-            rows = rng.integers(256, size=(64, axis_count), dtype=np.uint8)
-            rows[:2] = 255 * (signs > 0), 255 * (signs < 0)
-            quantize_query(values, codes)
+        for matrix, codes, expected in iterate_extreme_products(rng, axis_count):
             bias = np.int32(-128 * codes.sum())  # Numba's sum of int8 is wrong under emulated SVE.
-            multiply_codes(rows.reshape(64, -1, 4).swapaxes(0, 1).copy(), codes, bias, products)
-            assert np.abs(codes).max() >= 15
-            assert_array_equal(products, (rows.astype(np.int64) - 128) @ codes)
+            multiply_codes(matrix, codes, bias, products)
+            assert_array_equal(products, np.append(expected, expected[:16]))
+
+
+@pytest.mark.skipif(not CONTINUES_SUMS, reason="this instruction set uses multiply_rows")
+def test_stage_products_of_extreme_codes_with_each_multiplier(rng):
+    @numba.njit
+    def multiply_codes(matrix, codes, offsets, multipliers, products):
+        patches = (get_pointer(codes),)
+        sums = multiply_stage(get_pointer(matrix), 256, 2, patches, (offsets,), (multipliers,))
+        for quarter in range(2):
+            simd.store_vector(
+                get_pointer(products[quarter]), simd.convert_to_float(sums[quarter][0])
+            )
+
+    products = np.empty((2, 16), np.float32)
+    for matrix, codes, expected in iterate_extreme_products(rng, 32):
+        offsets = -128 * codes.reshape(8, 2, 2).sum(axis=(0, 2))
+        offsets = np.int16(offsets).view(np.int32) if HAS_NARROW_SUMS else np.int32([offsets.sum()])
+        for multiplier in range(1, 10) if HAS_NARROW_SUMS else [1]:
+            multiply_codes(matrix, codes, offsets[0], np.int32(0x10001 * multiplier), products)
+            assert_array_equal(products.ravel(), multiplier * expected[:32])
+
+
+@pytest.mark.skipif(simd.REGISTER_LANES != 8, reason="other paths have 32 or smaller registers")
+def test_function_with_products_aligns_its_stack_for_spills():
+    @numba.njit
+    def multiply_codes(matrix, query):
+        (sums,) = multiply_tile(
+            get_pointer(matrix), 64, 128, (get_pointer(query),), (np.int32(0),), None, 0
+        )
+        return simd.reduce_sum(simd.convert_to_float(sums))
+
+    multiply_codes(np.zeros(64 * 128, np.uint8), np.zeros(128, np.int8))
+    assert "$-32, %rsp" in multiply_codes.inspect_asm(multiply_codes.signatures[0])
 
 
 @pytest.mark.parametrize("value", [0, -1e16, 1.0000001e16, -2e16, np.inf, -np.inf, np.nan, -np.nan])

@@ -10,7 +10,7 @@ import operator
 from collections.abc import Callable
 from typing import Any
 
-from llvmlite import ir
+from llvmlite import binding, ir
 from numba import types
 from numba.core import cgutils
 from numba.core.imputils import lower_builtin
@@ -23,6 +23,8 @@ INT1, INT8, INT16, INT32, INT64 = (ir.IntType(bits) for bits in (1, 8, 16, 32, 6
 PREFETCH_UNIT_BYTES = 256
 # of 32 bits
 REGISTER_LANES = {"avx512_vnni": 16, "avx_vnni": 8, "avx2": 8}.get(INSTRUCTION_SET, 4)
+
+binding.initialize_native_asmparser()
 
 
 class VectorType(types.Type):  # type: ignore[misc]
@@ -238,8 +240,18 @@ def compare_at_most(typing_context: Any, first: Any, second: Any) -> Any:
     """Return an int64 whose bit i is set if `first[i] <= second[i]`; NaN compares as false."""
 
     def emit(builder: Any, left: Any, right: Any) -> Any:
-        bits = builder.bitcast(builder.fcmp_ordered("<=", left, right), ir.IntType(left.type.count))
-        return builder.zext(bits, INT64)
+        if REGISTER_LANES != 8 or left.type.count != 16:
+            is_set = builder.fcmp_ordered("<=", left, right)
+            return builder.zext(builder.bitcast(is_set, ir.IntType(left.type.count)), INT64)
+        # LLVM would join the two registers with four shuffles, on the ports of the products.
+        bits, lanes_type = INT64(0), ir.VectorType(INT32, 8)
+        for start in 0, 8:
+            halves = (emit_shuffle(builder, v, v, range(start, start + 8)) for v in (left, right))
+            lanes = builder.sext(builder.fcmp_ordered("<=", *halves), lanes_type)
+            function_type = ir.FunctionType(INT64, [lanes_type])
+            mask = builder.asm(function_type, "vmovmskps $1, ${0:k}", "=r,x", [lanes], False)
+            bits = builder.or_(bits, builder.shl(mask, INT64(start)))
+        return bits
 
     return types.int64(first, second), _create_binary_generator(emit)
 

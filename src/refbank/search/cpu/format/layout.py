@@ -16,7 +16,6 @@ from numpy.typing import NDArray
 
 from refbank.compute.compiler import compile_inline
 from refbank.compute.structs import Pointer, StructPointer, StructType, cast_pointer
-from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS
 
 FORMAT_VERSION = 4
 CODES_FORMAT_VERSION = 1  # of an index that is stored without its rows
@@ -47,7 +46,6 @@ SKETCH_AXES = 32  # A sketch is the mean of a vector's complete blocks of this m
 # In a partition with anchors, whose only cell has at least three stages, the first two stages of a
 # leaf have one scale. All that follows is derived at load time; see `leaf_planes.py`.
 PLANE_AXES = 2 * HEAD_AXES
-SHORT_AXES = 20  # of the short stage, which only AVX2 has; see `head_stages.py`
 HALF_ROWS, QUARTER_ROWS = LEAF_ROWS // 2, LEAF_ROWS // 4
 MAX_ANCHOR_COUNT = 2048
 ANCHOR_CODE_OFFSET = 64
@@ -57,8 +55,8 @@ REACH_FACTOR = np.float32(1 / (2 * NORMAL_SCALE))
 MAX_TAIL_CODE = 2**14
 NEAR_GROUP_COUNT = 8  # among whose leaves a patch seeks its seeds
 # A group has two blocks of 16 half leaves. A block is seven float32 vectors, the halves' centers as
-# uint8 [PLANE_AXES / 4][half][4], int16 [half][stage][row][term, tail norm], the short stage's
-# int16 [half][row][term, tail norm], and the table of supports as uint8 [anchor][half].
+# uint8 [PLANE_AXES / 4][half][4], int16 [half][stage][row][term, tail norm], and the table of
+# supports as uint8 [anchor][half].
 BLOCK_HALVES = 16
 (
     SCALE_VECTOR,
@@ -71,8 +69,7 @@ BLOCK_HALVES = 16
 ) = range(0, 7 * BLOCK_HALVES, BLOCK_HALVES)
 BLOCK_CENTERS = 7 * 4 * BLOCK_HALVES
 BLOCK_PAIRS = BLOCK_CENTERS + BLOCK_HALVES * PLANE_AXES
-BLOCK_SHORT_PAIRS = BLOCK_PAIRS + BLOCK_HALVES * 2 * HALF_ROWS * 4
-BLOCK_TABLE = BLOCK_SHORT_PAIRS + HAS_NARROW_SUMS * BLOCK_HALVES * HALF_ROWS * 4
+BLOCK_TABLE = BLOCK_PAIRS + BLOCK_HALVES * 2 * HALF_ROWS * 4
 
 ANCHORS = StructType(
     "Anchors",

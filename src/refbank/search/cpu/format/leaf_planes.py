@@ -48,7 +48,6 @@ from refbank.search.cpu.format.layout import (
     BLOCK_CENTERS,
     BLOCK_HALVES,
     BLOCK_PAIRS,
-    BLOCK_SHORT_PAIRS,
     BLOCK_TABLE,
     CENTER_TERM_VECTOR,
     CODE_OFFSET,
@@ -66,7 +65,6 @@ from refbank.search.cpu.format.layout import (
     REACH_FACTOR,
     SCALE_VECTOR,
     SEGMENT,
-    SHORT_AXES,
     TABLE_BASE_VECTOR,
     TABLE_STEP_VECTOR,
     TERM_VECTOR,
@@ -84,7 +82,7 @@ from refbank.search.cpu.format.projection import (
 )
 from refbank.search.cpu.format.segment import Segment
 from refbank.search.cpu.runtime.cancellation import Cancellation
-from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS, multiply_tile
+from refbank.search.cpu.runtime.products import multiply_tile
 
 TASK_GROUPS = 8  # about 3 ms of work
 _SIGN_BITS = np.uint32(CODE_OFFSET * 0x01010101)
@@ -207,11 +205,6 @@ def _derive_table(task: StructPointer, block: Pointer, half: int, scale: np.floa
         target[word * BLOCK_HALVES] = center_words[word] ^ _SIGN_BITS
 
 
-@compile_inline
-def _encode_tail(tail: np.float64) -> int:
-    return int(int64(np.ceil(tail) if tail < MAX_TAIL_CODE else MAX_TAIL_CODE))
-
-
 @compile_function
 def _derive_pairs(
     task: StructPointer,
@@ -230,7 +223,6 @@ def _derive_pairs(
         least_term = min(least_term, np.float64(terms[row]))
     center = task.codes + (HALF_ROWS * PLANE_AXES + HEAD_AXES)
     pairs = cast_pointer(block + BLOCK_PAIRS, int16) + half * 4 * HALF_ROWS
-    short_pairs = cast_pointer(block + BLOCK_SHORT_PAIRS, int16) + half * 2 * HALF_ROWS
     factor = 1 / (2 * scale * task.partition.anchors.scale_unit)
     for row in range(count):
         codes = convert_to_float(
@@ -243,19 +235,9 @@ def _derive_pairs(
         for stage, tail in enumerate((first_tail, second_tail)):
             pair = pairs + 2 * (stage * HALF_ROWS + row)
             pair[0] = -int64(term if term < _MAX_TERM_CODE else _MAX_TERM_CODE)
-            pair[1] = _encode_tail(tail)
-        if HAS_NARROW_SUMS:
-            square = first_tail * first_tail
-            for axis in range(SHORT_AXES, HEAD_AXES):
-                offset = int64(task.codes[row * PLANE_AXES + axis]) - center[axis - HEAD_AXES]
-                square += offset * offset
-            max_tail = max(max_tail, np.sqrt(square))
-            short_pairs[2 * row] = pairs[2 * row]
-            short_pairs[2 * row + 1] = _encode_tail(np.sqrt(square))
+            pair[1] = np.ceil(tail) if tail < MAX_TAIL_CODE else MAX_TAIL_CODE
     for row in range(count, HALF_ROWS):
         pairs[2 * row] = pairs[2 * (HALF_ROWS + row)] = -_MAX_TERM_CODE
-        if HAS_NARROW_SUMS:
-            short_pairs[2 * row] = -_MAX_TERM_CODE
     vectors, error = cast_pointer(block, np.float32) + half, np.float64(leaf.error)
     vectors[SCALE_VECTOR], vectors[INVERSE_SCALE_VECTOR] = scale, 1 / scale
     term = least_term - RELATIVE_MARGIN * abs(least_term) - ROUND_UP * error * error

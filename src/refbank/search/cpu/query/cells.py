@@ -45,7 +45,12 @@ from refbank.search.cpu.query.boxes import (
     scan_chunk,
     seed_slots,
 )
-from refbank.search.cpu.query.plane_slots import choose_head_scale, combine_anchors, encode_pairs
+from refbank.search.cpu.query.plane_slots import (
+    choose_head_scale,
+    choose_head_unit,
+    combine_anchors,
+    encode_pairs,
+)
 from refbank.search.cpu.query.reach import update_box_limit, update_reach
 from refbank.search.cpu.query.refinement import encode_offset
 from refbank.search.cpu.query.rounds import HOME_ROUND, LAST_ROUND, NEAREST_ROUND
@@ -112,19 +117,20 @@ def _add_slot(
     if row.norm > FAR_RATIO * radius and slot.squared_norm == 0:
         _measure_offset(search, subindex.partition, cell_index, slot)
     balance_coordinates(coordinates)
-    squared_norm = squared_error = head_scale = ZERO
+    squared_norm = squared_error = unit = ZERO
     anchors, divisor = subindex.partition.anchors, 0
     if anchors.count:
-        head_scale, divisor = choose_head_scale(anchors, coordinates)
+        unit, divisor = choose_head_unit(anchors, coordinates)
     for stage in range(cell.stage_count - 1, -1, -1):
         first_axis, axis_count = get_stage_axes(cell, stage)
         values, record = (
             coordinates + first_axis,
             get_slot_stage(workspace, cell, stage, slot_index),
         )
-        scale = head_scale
         if stage > 1 or not anchors.count:
             scale = compute_query_scale(values, axis_count, ABSOLUTE_MARGIN)
+        else:
+            scale = choose_head_scale(values, unit)
         codes = get_slot_codes(record)
         code_sum, stage_square, error = quantize_values(values, axis_count, scale, codes)
         record.factor, record.bias = -2 * scale, -CODE_OFFSET * int(code_sum)
@@ -137,7 +143,7 @@ def _add_slot(
     slot.error = (compute_norm_bound(squared_error) + row.error) * ROUND_UP
     update_reach(workspace, cell, slot_index)
     if anchors.count:
-        encode_pairs(workspace, cell, slot_index, divisor)
+        encode_pairs(workspace, cell, slot_index, unit, divisor)
     slot.has_offset_codes, slot.seed_row = False, -1
     return True
 

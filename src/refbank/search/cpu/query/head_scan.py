@@ -19,7 +19,6 @@ from refbank.compute.structs import Pointer, StructPointer, cast_pointer
 from refbank.search.cpu.format.layout import (
     BLOCK_HALVES,
     BLOCK_PAIRS,
-    BLOCK_SHORT_PAIRS,
     BLOCK_TABLE,
     COMBINED_ANCHORS,
     GROUP_ROWS,
@@ -28,7 +27,6 @@ from refbank.search.cpu.format.layout import (
     LEAF_ROWS,
     PLANE_AXES,
     QUARTER_ROWS,
-    SHORT_AXES,
     count_block_bytes,
     get_group_leaves,
     get_leaf_block,
@@ -37,21 +35,19 @@ from refbank.search.cpu.format.layout import (
 from refbank.search.cpu.query.head_stages import (
     ENTRY_SCALE,
     FIRST_CODES,
-    FIRST_STAGE_MASKS,
     HIGH_MASKS,
     LINE_BYTES,
     LOW_MASKS,
     SECOND_CODES,
-    SECOND_STAGE_MASKS,
     scan_first_stage,
     scan_second_stage,
-    scan_short_stage,
     test_planes,
 )
 from refbank.search.cpu.query.later_stages import scan_later_stages
 from refbank.search.cpu.query.refinement import refine_candidates
 from refbank.search.cpu.query.tile_stage import scan_with_tiles
 from refbank.search.cpu.query.workspace import (
+    BATCH_VISITS,
     CANDIDATE_THRESHOLD,
     CHUNK_SLOTS,
     LIST_ENTRIES,
@@ -63,14 +59,13 @@ from refbank.search.cpu.query.workspace import (
 )
 from refbank.search.cpu.runtime.cancellation import poll_cancellation
 from refbank.search.cpu.runtime.head_products import (
+    CONTINUES_SUMS,
     FIRST_TILE,
-    LIST_PADDING,
     PREFETCH_PAIR_BYTES,
     fill_padding,
     prefetch_line,
     select_entries,
 )
-from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS
 from refbank.search.cpu.runtime.tiles import HAS_TILES, configure_tiles, release_tiles
 
 BLOCK_LEAVES = BLOCK_HALVES // 2
@@ -81,8 +76,8 @@ MAX_SPARSE_VISITORS = 32  # Fewer may leave most halves of a block without a vis
 # After a block with so many pairs of a half and a visitor, all of the next one is prefetched. Or
 # else its first stage is, after a block with so many visited halves.
 MIN_DENSE_VISITS, MIN_DENSE_HALVES = 400, 12
-MIN_CHOICE_VISITORS = 64  # With fewer, the further lists cost more than the choice of stages saves.
 THIRD_STAGE = SECOND_CODES + LEAF_ROWS * HEAD_AXES  # from the start of a leaf
+_SECOND_AXES = HEAD_AXES if CONTINUES_SUMS else PLANE_AXES  # that the second stage multiplies
 _QUARTER_LISTS = BLOCK_HALVES + 1  # the index of the first in `list_starts` and `list_counts`
 
 
@@ -103,11 +98,6 @@ def _get_rows(block: Block, quarter: int) -> Pointer:
 @compile_inline
 def _get_pairs(block: Block, quarter: int, stage: int) -> Pointer:
     return block.pairs + (((quarter & -2) + stage) * HALF_ROWS + (quarter & 1) * QUARTER_ROWS)
-
-
-@compile_inline
-def _get_short_pairs(block: Block, half: int) -> Pointer:
-    return block.pairs + ((BLOCK_SHORT_PAIRS - BLOCK_PAIRS) // 4 + half * HALF_ROWS)
 
 
 @compile_inline
@@ -146,12 +136,12 @@ def _prefetch_supports(scan: StructPointer, visitor_count: int) -> None:
 
 @compile_inline
 def _list_halves(
-    scan: StructPointer, block: Block, half_count: int, visitor_count: int, has_stage_choice: bool
+    scan: StructPointer, block: Block, half_count: int, visitor_count: int
 ) -> tuple[int, int]:
     """Write each half's list of visitors. Return the mask of the nonempty ones, and their total."""
     visitors, masks, lists = scan.visitors, scan.half_masks, scan.first_lists
     pending, halves, start, total = (1 << half_count) - 1, 0, 0, 0
-    if visitor_count <= MAX_SPARSE_VISITORS and not (HAS_NARROW_SUMS and has_stage_choice):
+    if visitor_count <= MAX_SPARSE_VISITORS:
         union = 0
         for index in range(visitor_count):
             union |= int64(masks[index])
@@ -160,13 +150,6 @@ def _list_halves(
         half = find_first_bit(pending)
         pending &= pending - 1
         count = select_entries(lists + start, visitors, masks, 1 << half, visitor_count)
-        if HAS_NARROW_SUMS and has_stage_choice:
-            scan.short_ends[half], later_masks = count, masks + FIRST_STAGE_MASKS
-            target = lists + (start + count)
-            count += select_entries(target, visitors, later_masks, 1 << half, visitor_count)
-            scan.first_ends[half], later_masks = count, masks + SECOND_STAGE_MASKS
-            target = lists + (start + count)
-            count += select_entries(target, visitors, later_masks, 1 << half, visitor_count)
         fill_padding(lists + (start + count), visitors[0])
         scan.list_starts[half], scan.list_counts[half] = start, count
         start, halves = (start + count + 63) & -32, halves | int64(count > 0) << half
@@ -178,23 +161,6 @@ def _list_halves(
 
 
 @compile_inline
-def _scan_chosen_stages(workspace: StructPointer, block: Block, half: int) -> None:
-    """Write the masks of a half's visitors from the stage that the plane test chose for each."""
-    scan, counters, rows = workspace.head_scan, workspace.counters, _get_rows(block, 2 * half)
-    visitors, count = scan.first_lists + scan.list_starts[half], scan.list_counts[half]
-    short_end, first_end = scan.short_ends[half], scan.first_ends[half]
-    scan_short_stage(scan, rows, _get_short_pairs(block, half), half, visitors, short_end)
-    pairs, first_count = _get_pairs(block, 2 * half, 0), first_end - short_end
-    scan_first_stage(scan, rows, pairs, half, visitors + short_end, first_count)
-    for masks in visitors + LOW_MASKS, visitors + HIGH_MASKS:
-        for start in range(first_end, count, LIST_PADDING):
-            fill_padding(masks + start, 1)
-        fill_padding(masks + count, 0)
-    counters.multiplications += HALF_ROWS * (short_end * SHORT_AXES + first_count * HEAD_AXES)
-    counters.short_scans += short_end
-
-
-@compile_inline
 def _list_quarters(scan: StructPointer, block: Block, halves: int) -> int:
     """Like `_list_halves`, for the visitors that passed the first stage of `halves`."""
     lists, quarters, start = scan.second_lists, 0, 0
@@ -202,10 +168,11 @@ def _list_quarters(scan: StructPointer, block: Block, halves: int) -> int:
         half = find_first_bit(halves)
         halves &= halves - 1
         visitors, visitor_count = scan.first_lists + scan.list_starts[half], scan.list_counts[half]
+        source = scan.numbers if CONTINUES_SUMS else visitors
         for side in range(2):
             quarter, masks = 2 * half + side, visitors + (HIGH_MASKS if side else LOW_MASKS)
-            count = select_entries(lists + start, visitors, masks, 0xFFFF, visitor_count)
-            fill_padding(lists + (start + count), visitors[0])
+            count = select_entries(lists + start, source, masks, 0xFFFF, visitor_count)
+            fill_padding(lists + (start + count), source[0])
             scan.list_starts[_QUARTER_LISTS + quarter] = start
             scan.list_counts[_QUARTER_LISTS + quarter] = count
             start, quarters = (start + count + 63) & -32, quarters | int64(count > 0) << quarter
@@ -243,14 +210,15 @@ def _scan_quarters(
             quarters &= quarters - 1
             rows, count = _get_rows(block, quarter), counts[quarter]
             if quarters:
-                _preload_stage(block, find_first_bit(quarters), 0, 64)
+                if not CONTINUES_SUMS:
+                    _preload_stage(block, find_first_bit(quarters), 0, 64)
                 _preload_stage(block, find_first_bit(quarters), 1, 64)
             prefetch_bytes(rows, 1)
             for line in range(1 + get_stage_axes(cell, 2)[1] // 4):
                 prefetch_bytes(rows + (THIRD_STAGE + line * LINE_BYTES), 1)
             visitors, pairs = scan.second_lists + starts[quarter], _get_pairs(block, quarter, 1)
-            scan_second_stage(scan, rows, pairs, quarter >> 1, visitors, count, masks, saved)
-            workspace.counters.multiplications += count * QUARTER_ROWS * PLANE_AXES
+            scan_second_stage(scan, rows, pairs, quarter, visitors, count, masks, saved)
+            workspace.counters.multiplications += count * QUARTER_ROWS * _SECOND_AXES
             workspace.counters.second_scans += count
         if previous >= 0:
             visitors, count = scan.second_lists + starts[previous], counts[previous]
@@ -281,11 +249,10 @@ def _scan_block(
     if visitor_count <= MAX_SPARSE_VISITORS:
         _prefetch_supports(scan, visitor_count)
     _spread_prefetch(scan, scan.block_bytes, visitor_count // 3 + 1)
-    has_stage_choice = HAS_NARROW_SUMS and visitor_count >= MIN_CHOICE_VISITORS
-    test_planes(scan, header, visitor_count, not uses_tiles, has_stage_choice)
+    test_planes(scan, header, visitor_count, not uses_tiles)
     counters.multiplications += visitor_count * BLOCK_HALVES * PLANE_AXES
     counters.plane_tests += visitor_count
-    halves, visit_count = _list_halves(scan, block, half_count, visitor_count, has_stage_choice)
+    halves, visit_count = _list_halves(scan, block, half_count, visitor_count)
     is_sparse, pending = visit_count < MIN_DENSE_VISITS, halves
     scan.upcoming_bytes = 0 if is_sparse else BLOCK_LEAVES * block.leaf_bytes
     _spread_prefetch(scan, scan.upcoming_bytes, visit_count // FIRST_TILE + BLOCK_LEAVES)
@@ -299,6 +266,7 @@ def _scan_block(
         scan.upcoming_leaf,
         block.is_cached,
     )
+    batch_visits = 0
     while pending:
         half = find_first_bit(pending)
         pending &= pending - 1
@@ -306,21 +274,20 @@ def _scan_block(
             _prefetch_stage(upcoming, 2 * half, 0)
             _prefetch_stage(upcoming, 2 * half + 1, 0)
         visitors, count = scan.first_lists + scan.list_starts[half], scan.list_counts[half]
-        if pending and not uses_tiles:
-            _preload_stage(block, 2 * find_first_bit(pending), 0, 128)
-        if HAS_NARROW_SUMS and has_stage_choice:
-            prefetch_bytes(_get_short_pairs(block, half + 1), 128)
-            _scan_chosen_stages(search.workspace, block, half)
-        else:
-            if not uses_tiles:
-                rows, pairs = _get_rows(block, 2 * half), _get_pairs(block, 2 * half, 0)
-                scan_first_stage(scan, rows, pairs, half, visitors, count)
-            axis_count = PLANE_AXES if uses_tiles else HEAD_AXES
-            counters.multiplications += count * HALF_ROWS * axis_count
+        if CONTINUES_SUMS:
+            scan.sum_starts[half], batch_visits = batch_visits, batch_visits + count
+        if not uses_tiles:
+            if pending:
+                _preload_stage(block, 2 * find_first_bit(pending), 0, 128)
+            rows, pairs = _get_rows(block, 2 * half), _get_pairs(block, 2 * half, 0)
+            scan_first_stage(scan, rows, pairs, half, visitors, count)
+        counters.multiplications += count * HALF_ROWS * (PLANE_AXES if uses_tiles else HEAD_AXES)
         counters.first_scans += count
         counters.code_bytes += block.leaf_bytes // 2
-    quarters = _list_quarters(scan, block, halves)
-    _scan_quarters(search, partition, segment, block, quarters)
+        if not pending or batch_visits >= BATCH_VISITS:
+            quarters = _list_quarters(scan, block, halves ^ pending)
+            _scan_quarters(search, partition, segment, block, quarters)
+            halves, batch_visits = pending, 0
 
 
 @compile_inline

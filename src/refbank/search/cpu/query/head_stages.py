@@ -3,9 +3,7 @@
 Each runs over a list of visitors, and writes a mask for each. An entry is 8 times a slot's number
 within a chunk of slots.
 
-Products cost most with AVX2, so there the plane's margin chooses where a visitor starts. A small
-one selects the short stage, which tests 20 axes in place of the first stage. A large one skips the
-first stage, which would rarely reject the half.
+With `CONTINUES_SUMS`, the loops read a slot's codes from its `SLOT_STAGE` records.
 """
 
 from __future__ import annotations
@@ -13,7 +11,7 @@ from __future__ import annotations
 from typing import NamedTuple
 
 import numpy as np
-from numba import int32, uint16
+from numba import int32, int64, uint16
 
 from refbank.compute.compiler import compile_function, compile_in_caller, compile_inline
 from refbank.compute.simd import (
@@ -29,6 +27,7 @@ from refbank.search.cpu.format.layout import (
     BLOCK_HALVES,
     BLOCK_TABLE,
     ERROR_VECTOR,
+    HALF_ROWS,
     HEAD_AXES,
     INVERSE_SCALE_VECTOR,
     LEAF_ROWS,
@@ -36,24 +35,22 @@ from refbank.search.cpu.format.layout import (
     QUARTER_ROWS,
     REACH_FACTOR,
     SCALE_VECTOR,
-    SHORT_AXES,
     TABLE_BASE_VECTOR,
     TABLE_STEP_VECTOR,
     TERM_VECTOR,
 )
+from refbank.search.cpu.query.stages import get_slot_codes
 from refbank.search.cpu.query.workspace import (
     CHUNK_SLOTS,
-    FIRST_OFFSETS,
     HEAD_SLOT_BYTES,
     LIST_ENTRIES,
-    MIDDLE_OFFSETS,
-    SECOND_OFFSETS,
-    SHORT_OFFSETS,
-    SHORT_PAIR,
+    MAX_BATCH_QUERIES,
     SLOT_STAGE,
+    SLOT_STAGE_BYTES,
     get_plane_slot,
 )
 from refbank.search.cpu.runtime.head_products import (
+    CONTINUES_SUMS,
     FIRST_TILE,
     PREFETCH_PAIR_BYTES,
     TILE,
@@ -63,18 +60,16 @@ from refbank.search.cpu.runtime.head_products import (
     combine_table_rows,
     fill_padding,
     hide_pointer,
-    keep_where_below,
     load_entries,
     load_rows,
-    multiply_narrow,
     multiply_pairs,
     multiply_rows,
+    multiply_stage,
     prefetch_lines,
     store_integers,
     store_pass_mask,
     truncate_thresholds,
 )
-from refbank.search.cpu.runtime.products import HAS_NARROW_SUMS
 
 ENTRY_SCALE = 8  # An entry is the byte offset of a slot's pairs, and an eighth of the others'.
 SECOND_THRESHOLDS = (CHUNK_SLOTS + 11) * HEAD_SLOT_BYTES
@@ -85,9 +80,7 @@ SECOND_CODES = FIRST_CODES + LEAF_ROWS * HEAD_AXES + LEAF_VECTOR_BYTES
 # The lists of a block's halves are followed by the masks of their low and of their high quarters.
 LOW_MASKS = BLOCK_HALVES * LIST_ENTRIES + 96
 HIGH_MASKS = 2 * LOW_MASKS
-# With a choice of stages, `half_masks` has the halves of the short stage, and then these.
-FIRST_STAGE_MASKS, SECOND_STAGE_MASKS = LIST_ENTRIES, 2 * LIST_ENTRIES
-_CENTER_LINE_BYTES, _MIDDLE_AXES = 4 * BLOCK_HALVES, HEAD_AXES - SHORT_AXES
+_SECOND_RECORDS = MAX_BATCH_QUERIES * (SLOT_STAGE_BYTES + HEAD_AXES)  # from the first stage's
 _FIRST_INDICES, _INDICES = tuple(range(FIRST_TILE)), tuple(range(TILE))
 
 
@@ -96,7 +89,6 @@ class PlaneTest(NamedTuple):
     records: Pointer
     thresholds: Pointer
     has_first_stage: bool
-    has_stage_choice: bool
 
 
 @compile_inline
@@ -110,24 +102,30 @@ def load_word(start: Pointer, offset: int) -> np.int32:
 
 
 @compile_inline
-def _load_slot_word(entry: int, words: Pointer) -> np.int32:
-    return load_word(words, entry)
+def _get_record(entry: int, records: Pointer) -> StructPointer:
+    return cast_pointer(_get_codes(entry, records), SLOT_STAGE)
+
+
+@compile_inline
+def _get_lane_offsets(record: StructPointer) -> np.int32:
+    return np.int32(record.lane_offsets)
+
+
+@compile_inline
+def _get_multipliers(record: StructPointer) -> np.int32:
+    return np.int32(record.multipliers)
 
 
 @compile_in_caller
-def _multiply_range(
-    matrix: Pointer,
-    stride: int,
-    first_axis: int,
-    axis_count: int,
-    entries: tuple[int, ...],
-    codes: tuple[Pointer, ...],
-    lane_offsets: Pointer,
-) -> tuple[Vector, ...]:
-    """Return AVX2's products of 16 rows with each slot, on a constant range of axes."""
-    offsets = map_tuple(_load_slot_word, entries, lane_offsets)
-    products: tuple[Vector, ...]
-    (products,) = multiply_narrow(matrix, stride, 1, codes, first_axis, axis_count, offsets)
+def _multiply_records(
+    matrix: Pointer, stride: int, quarter_count: int, entries: tuple[int, ...], records: Pointer
+) -> tuple[tuple[Vector, ...], ...]:
+    """Return `multiply_stage` for the `entries` of one stage's `records`."""
+    tile = map_tuple(_get_record, entries, records)
+    codes, offsets = map_tuple(get_slot_codes, tile), map_tuple(_get_lane_offsets, tile)
+    products: tuple[tuple[Vector, ...], ...] = multiply_stage(
+        matrix, stride, quarter_count, codes, offsets, map_tuple(_get_multipliers, tile)
+    )
     return products
 
 
@@ -173,13 +171,11 @@ def _test_plane(
     entry: int,
     codes: Pointer,
     first: Vector,
-    middle: Vector,
     second: Vector,
     index: int,
     test: PlaneTest,
     masks: Pointer,
 ) -> int:
-    """`first` and `second` are the stages' products with the centers; `first` includes `middle`."""
     slot, record = (
         get_plane_slot(codes),
         cast_pointer(test.records + ENTRY_SCALE * entry, SLOT_STAGE),
@@ -189,70 +185,38 @@ def _test_plane(
     # The codes' offset cancels in integers. No margin would cover its rounding in float32.
     products = convert_to_float(add_integers(first, second))
     bounds = products * (_load_field(test, SCALE_VECTOR) * slot.scale)
-    bounds += limits * REACH_FACTOR + supports
-    halves = compare_at_most(slot.term, bounds)
-    if HAS_NARROW_SUMS and test.has_stage_choice:
-        later = halves & compare_at_most(slot.first_stage_term, bounds)
-        second = add_integers(second, keep_where_below(middle, bounds, slot.first_stage_term))
-        last = later & compare_at_most(slot.second_stage_term, bounds)
-        masks[FIRST_STAGE_MASKS + index], masks[SECOND_STAGE_MASKS + index] = later ^ last, last
-        halves ^= later
-    masks[index] = halves
+    masks[index] = compare_at_most(slot.term, bounds + (limits * REACH_FACTOR + supports))
 
     excesses = (_load_field(test, TERM_VECTOR) - limits) * _load_field(test, INVERSE_SCALE_VECTOR)
     thresholds = excesses * slot.inverse_unit + slot.threshold_offset
     target = test.thresholds + ENTRY_SCALE * entry
     store_integers(target + SECOND_THRESHOLDS, truncate_thresholds(thresholds))
-    if test.has_first_stage:
+    if CONTINUES_SUMS or test.has_first_stage:
         store_integers(target, truncate_thresholds(thresholds - convert_to_float(second)))
     return 0
 
 
-@compile_inline
-def _add_vectors(first: Vector, second: Vector) -> Vector:
-    return add_integers(first, second)
-
-
 @compile_function
-def test_planes(
-    scan: StructPointer, block: Pointer, count: int, has_first_stage: bool, has_stage_choice: bool
-) -> None:
+def test_planes(scan: StructPointer, block: Pointer, count: int, has_first_stage: bool) -> None:
     """Write each visitor's mask of the block's halves within reach, and its thresholds for them."""
     centers, visitors, masks = block + BLOCK_CENTERS, scan.visitors, scan.half_masks
-    middle_centers = centers + BLOCK_HALVES * SHORT_AXES
-    second_centers, stride = centers + BLOCK_HALVES * HEAD_AXES, _CENTER_LINE_BYTES
-    rows, slot_codes, pairs = load_rows(centers, second_centers, stride), scan.codes, scan.pairs
-    test = PlaneTest(block, scan.records, scan.thresholds, has_first_stage, has_stage_choice)
+    second_centers, stride = centers + BLOCK_HALVES * HEAD_AXES, 4 * BLOCK_HALVES
+    rows = load_rows(centers, second_centers, stride)
+    test, slot_codes = PlaneTest(block, scan.records, scan.thresholds, has_first_stage), scan.codes
     upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
     for start in range(0, count, TILE):
         prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
         entries = load_entries(visitors + start, TILE)
         codes = map_tuple(_get_codes, entries, slot_codes)
-        if HAS_NARROW_SUMS:
-            short = _multiply_range(
-                centers, stride, 0, SHORT_AXES, entries, codes, pairs + SHORT_OFFSETS
-            )
-            middle = _multiply_range(
-                middle_centers,
-                stride,
-                SHORT_AXES,
-                _MIDDLE_AXES,
-                entries,
-                codes,
-                pairs + MIDDLE_OFFSETS,
-            )
-            first = map_tuple(_add_vectors, short, middle)
-            second = _multiply_range(
-                second_centers, stride, HEAD_AXES, HEAD_AXES, entries, codes, pairs + SECOND_OFFSETS
-            )
+        if CONTINUES_SUMS:
+            (first,) = _multiply_records(centers, stride, 1, entries, test.records)
+            records = test.records + _SECOND_RECORDS
+            (second,) = _multiply_records(second_centers, stride, 1, entries, records)
         else:
-            biases, middle = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
-            first, second = multiply_rows(rows, codes, HEAD_AXES, biases, middle)
-        map_tuple(_test_plane, entries, codes, first, middle, second, _INDICES, test, masks + start)
+            biases, zeros = map_tuple(_broadcast_bias, codes), map_tuple(_broadcast_zero, entries)
+            first, second = multiply_rows(rows, codes, HEAD_AXES, biases, zeros)
+        map_tuple(_test_plane, entries, codes, first, second, _INDICES, test, masks + start)
     fill_padding(masks + count, 0)
-    if HAS_NARROW_SUMS and has_stage_choice:
-        fill_padding(masks + (FIRST_STAGE_MASKS + count), 0)
-        fill_padding(masks + (SECOND_STAGE_MASKS + count), 0)
     scan.prefetched_bytes = prefetched
 
 
@@ -266,20 +230,27 @@ def _test_quarters(
     return 0
 
 
-@compile_in_caller
-def _scan_half(
+@compile_inline
+def _save_products(
+    entry: int, products: Vector, index: int, slot_pairs: Pointer, row_pairs: Vector, sums: Pointer
+) -> Vector:
+    """Store the `products` for the second stage, and return them plus the pairs' products."""
+    store_integers(sums + index * HALF_ROWS, products)
+    return add_pair_products(products, row_pairs, load_word(slot_pairs, entry))
+
+
+@compile_function
+def scan_first_stage(
     scan: StructPointer,
     leaf_rows: Pointer,
     pairs: Pointer,
     half: int,
     visitors: Pointer,
     count: int,
-    axis_count: int,
-    slot_pairs: Pointer,
-    lane_offsets: Pointer,
 ) -> None:
     """Write the visitors' masks for both quarters of a half, and prefetch for the next block."""
-    matrix, slot_codes = leaf_rows + FIRST_CODES, scan.codes
+    matrix, slot_codes, slot_pairs = leaf_rows + FIRST_CODES, scan.codes, scan.pairs
+    records, sums = scan.records, scan.first_sums + scan.sum_starts[half] * HALF_ROWS
     rows = load_rows(matrix, matrix + 4 * QUARTER_ROWS, LINE_BYTES)
     low_pairs, high_pairs = load_vector(pairs, 16), load_vector(pairs + QUARTER_ROWS, 16)
     thresholds, list_end = hide_pointer(scan.thresholds + 4 * half), visitors + count
@@ -292,37 +263,24 @@ def _scan_half(
         prefetched = _advance_prefetch(upcoming, prefetched, end, scan.prefetch_step)
         visitors = hide_pointer(visitors)
         entries = load_entries(visitors, FIRST_TILE)
-        codes = map_tuple(_get_codes, entries, slot_codes)
-        low = map_tuple(_multiply_pairs, entries, slot_pairs, low_pairs)
-        high = map_tuple(_multiply_pairs, entries, slot_pairs, high_pairs)
-        if HAS_NARROW_SUMS:
-            offsets = map_tuple(_load_slot_word, entries, lane_offsets)
-            products = multiply_narrow(matrix, LINE_BYTES, 2, codes, 0, axis_count, offsets)
-            low = map_tuple(_add_vectors, low, products[0])
-            high = map_tuple(_add_vectors, high, products[1])
+        if CONTINUES_SUMS:
+            low, high = _multiply_records(matrix, LINE_BYTES, 2, entries, records)
+            indices, high_sums = _FIRST_INDICES, sums + QUARTER_ROWS
+            low = map_tuple(_save_products, entries, low, indices, slot_pairs, low_pairs, sums)
+            high = map_tuple(
+                _save_products, entries, high, indices, slot_pairs, high_pairs, high_sums
+            )
+            sums = sums + FIRST_TILE * HALF_ROWS
         else:
+            codes = map_tuple(_get_codes, entries, slot_codes)
+            low = map_tuple(_multiply_pairs, entries, slot_pairs, low_pairs)
+            high = map_tuple(_multiply_pairs, entries, slot_pairs, high_pairs)
             low, high = multiply_rows(rows, codes, 0, low, high)
         map_tuple(_test_quarters, entries, low, high, _FIRST_INDICES, thresholds, visitors)
         visitors = visitors + FIRST_TILE
     fill_padding(list_end + LOW_MASKS, 0)
     fill_padding(list_end + HIGH_MASKS, 0)
     scan.prefetched_leaf_bytes = prefetched
-
-
-@compile_function
-def scan_short_stage(
-    scan: StructPointer, rows: Pointer, pairs: Pointer, half: int, visitors: Pointer, count: int
-) -> None:
-    slot_pairs, offsets = scan.pairs + SHORT_PAIR, scan.pairs + SHORT_OFFSETS
-    _scan_half(scan, rows, pairs, half, visitors, count, SHORT_AXES, slot_pairs, offsets)
-
-
-@compile_function
-def scan_first_stage(
-    scan: StructPointer, rows: Pointer, pairs: Pointer, half: int, visitors: Pointer, count: int
-) -> None:
-    offsets = scan.pairs + FIRST_OFFSETS
-    _scan_half(scan, rows, pairs, half, visitors, count, HEAD_AXES, scan.pairs, offsets)
 
 
 @compile_inline
@@ -344,12 +302,28 @@ def _test_quarter(
     return 0
 
 
+@compile_inline
+def _load_products(position: int, sums: Pointer) -> Vector:
+    return load_vector(sums + position * HALF_ROWS, QUARTER_ROWS)
+
+
+@compile_inline
+def _get_entry(position: int, visitors: Pointer) -> int:
+    return int(int64(visitors[position]))
+
+
+@compile_inline
+def _store_entry(entry: int, index: int, visitors: Pointer) -> int:
+    visitors[index] = entry
+    return 0
+
+
 @compile_function
 def scan_second_stage(
     scan: StructPointer,
     leaf_rows: Pointer,
     pairs: Pointer,
-    half: int,
+    quarter: int,
     visitors: Pointer,
     count: int,
     masks: Pointer,
@@ -357,11 +331,13 @@ def scan_second_stage(
 ) -> None:
     """Write the visitors' masks and products for one quarter.
 
-    It starts again from axis 0, because the first stage's sums would overflow the L1 cache.
+    It starts again from axis 0, because the first stage's sums would overflow the L1 cache. With
+    `CONTINUES_SUMS`, `visitors` has positions in the half's list, which it replaces by the entries.
     """
-    first_rows, second_rows = leaf_rows + FIRST_CODES, leaf_rows + SECOND_CODES
-    rows = load_rows(first_rows, second_rows, LINE_BYTES)
-    first_offsets, second_offsets = scan.pairs + FIRST_OFFSETS, scan.pairs + SECOND_OFFSETS
+    half, records = quarter >> 1, scan.records + _SECOND_RECORDS
+    half_visitors = scan.first_lists + scan.list_starts[half]
+    sums = scan.first_sums + (scan.sum_starts[half] * HALF_ROWS + (quarter & 1) * QUARTER_ROWS)
+    rows = load_rows(leaf_rows + FIRST_CODES, leaf_rows + SECOND_CODES, LINE_BYTES)
     row_pairs, slot_codes, slot_pairs = load_vector(pairs, QUARTER_ROWS), scan.codes, scan.pairs + 4
     thresholds = hide_pointer(scan.thresholds + (SECOND_THRESHOLDS + 4 * half))
     upcoming, prefetched, end = scan.upcoming_block, scan.prefetched_bytes, scan.block_bytes
@@ -370,15 +346,13 @@ def scan_second_stage(
         prefetched = _advance_prefetch(upcoming, prefetched, end, PREFETCH_PAIR_BYTES)
         visitors, masks, saved = hide_pointer(visitors), hide_pointer(masks), hide_pointer(saved)
         entries = load_entries(visitors, TILE)
-        codes = map_tuple(_get_codes, entries, slot_codes)
-        if HAS_NARROW_SUMS:
-            first = _multiply_range(
-                first_rows, LINE_BYTES, 0, HEAD_AXES, entries, codes, first_offsets
-            )
-            second = _multiply_range(
-                second_rows, LINE_BYTES, HEAD_AXES, HEAD_AXES, entries, codes, second_offsets
-            )
+        if CONTINUES_SUMS:
+            positions, entries = entries, map_tuple(_get_entry, entries, half_visitors)
+            (second,) = _multiply_records(leaf_rows + SECOND_CODES, LINE_BYTES, 1, entries, records)
+            first = map_tuple(_load_products, positions, sums)
+            map_tuple(_store_entry, entries, _INDICES, visitors)
         else:
+            codes = map_tuple(_get_codes, entries, slot_codes)
             zeros = map_tuple(_broadcast_zero, entries)
             first, second = multiply_rows(rows, codes, HEAD_AXES, zeros, zeros)
         map_tuple(

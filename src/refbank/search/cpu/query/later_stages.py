@@ -46,7 +46,7 @@ from refbank.search.cpu.runtime.head_products import (
     load_entries,
     select_entries,
 )
-from refbank.search.cpu.runtime.products import multiply_columns
+from refbank.search.cpu.runtime.leaf_products import multiply_quarter
 
 _INDICES = tuple(range(TILE))
 
@@ -155,13 +155,13 @@ def scan_later_stages(
         )
         for start in range(0, count, TILE):
             tile = load_entries(positions + start, TILE)
+            codes, matrix = map_tuple(_get_codes, tile, stage), header + LEAF_VECTOR_BYTES
+            biases = map_tuple(_get_bias, codes)
+            products = multiply_quarter(matrix, axis_count, codes, biases)
             if stage_index == 2:
                 sums = map_tuple(_convert_products, tile, stage)
             else:
                 sums = map_tuple(_load_sums, tile, stage)
-            codes, matrix = map_tuple(_get_codes, tile, stage), header + LEAF_VECTOR_BYTES
-            biases = map_tuple(_get_bias, codes)
-            products = multiply_columns(matrix, QUARTER_ROWS, axis_count, codes, biases, None, 0)
             map_tuple(_test_rows, tile, codes, sums, products, _INDICES, stage, masks + start)
         fill_padding(masks + count, 0)
     for index in range(select_entries(scan.hits, scan.numbers, masks, 0xFFFF, count)):

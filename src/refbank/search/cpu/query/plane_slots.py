@@ -7,6 +7,7 @@ from numba import int32, int64, uint16
 
 from refbank.compute.compiler import compile_function, compile_inline
 from refbank.compute.simd import (
+    Vector,
     compare_at_most,
     convert_to_float,
     create_zeros,
@@ -14,6 +15,7 @@ from refbank.compute.simd import (
     mask_with_infinity,
     prefetch_bytes,
     reduce_sum,
+    round_lanes,
     store_vector,
 )
 from refbank.compute.structs import Pointer, StructPointer, cast_pointer
@@ -34,22 +36,17 @@ from refbank.search.cpu.format.layout import (
     PLANE_AXES,
     REACH_FACTOR,
     SCALE_VECTOR,
-    SHORT_AXES,
     count_block_bytes,
 )
 from refbank.search.cpu.format.projection import (
     ABSOLUTE_MARGIN,
     INFINITY,
     RELATIVE_MARGIN,
+    TWO,
     ZERO,
 )
 from refbank.search.cpu.query.stages import get_slot_codes
 from refbank.search.cpu.query.workspace import (
-    FIRST_OFFSETS,
-    MIDDLE_OFFSETS,
-    SECOND_OFFSETS,
-    SHORT_OFFSETS,
-    SHORT_PAIR,
     get_head_codes,
     get_head_pairs,
     get_plane_slot,
@@ -63,21 +60,20 @@ GROUP_HALVES = 2 * BLOCK_HALVES
 MAX_SCALE_DIVISOR = 1024
 # In units of the integer sums: truncation, and the rounding of the threshold and of the scale.
 THRESHOLD_MARGIN = 8
-# The share of the squared reach that a half's plane leaves predicts the stage that rejects the
-# half. From these shares on, AVX2 starts at the first and at the second stage instead of the short
-# one. Any values are valid; see journal/search-avx2.md.
-FIRST_STAGE_SHARE, SECOND_STAGE_SHARE = 0.25, 0.53
+# AVX2's codes are small, so one scale would be too coarse for the second stage's axes. Its stages
+# have their own multiples of a finer unit, which it applies for free as it widens its sums.
+UNITS_PER_SCALE = 8 if HAS_NARROW_SUMS else 1
 
 
 @compile_inline
-def choose_head_scale(anchors: StructPointer, coordinates: Pointer) -> tuple[np.float32, int]:
-    """Return the scale of the first two stages, and how many times it fits in the `scale_unit`.
+def choose_head_unit(anchors: StructPointer, coordinates: Pointer) -> tuple[np.float32, int]:
+    """Return the unit of the first two stages, and how many times it fits in the `scale_unit`.
 
     With an integer ratio, one int16 of each row gives its term in every patch's unit. The ratio
     is 0 for a patch that is too large for the integer scan.
     """
     scale = compute_query_scale(coordinates, PLANE_AXES, ABSOLUTE_MARGIN)
-    ratio = np.float64(anchors.scale_unit) / scale
+    ratio = np.float64(anchors.scale_unit) * UNITS_PER_SCALE / scale
     if not ratio >= 2:
         return scale, int64(0)
     divisor = int64(min(ratio, MAX_SCALE_DIVISOR))
@@ -85,26 +81,17 @@ def choose_head_scale(anchors: StructPointer, coordinates: Pointer) -> tuple[np.
 
 
 @compile_inline
-def _compute_lane_offsets(codes: Pointer, start: int, end: int) -> int:
-    """Return the `lane_offsets` of `multiply_narrow` for `codes[start:end]`."""
-    even_sum = odd_sum = 0
-    for axis in range(start, end, 4):
-        even_sum += codes[axis] + codes[axis + 1]
-        odd_sum += codes[axis + 2] + codes[axis + 3]
-    return -CODE_OFFSET * odd_sum << 16 | -CODE_OFFSET * even_sum & 0xFFFF
+def choose_head_scale(values: Pointer, unit: np.float32) -> np.float32:
+    """Return the scale of one of the first two stages, which is a multiple of `unit`."""
+    if not HAS_NARROW_SUMS:
+        return unit
+    scale = compute_query_scale(values, HEAD_AXES, ABSOLUTE_MARGIN)
+    return np.float32(unit * np.ceil(scale / unit))
 
 
 @compile_inline
-def _encode_narrow_fields(codes: Pointer, pairs: Pointer, divisor: int) -> None:
-    """Set AVX2's fields after the `pairs` of a slot with the 64 `codes`."""
-    square = np.float64(pairs[0] >> 16) ** 2
-    for axis in range(SHORT_AXES, HEAD_AXES):
-        square += int64(codes[axis]) ** 2
-    pairs[SHORT_PAIR // 4] = int64(np.ceil(np.sqrt(square))) << 16 | divisor
-    pairs[SHORT_OFFSETS // 4] = _compute_lane_offsets(codes, 0, SHORT_AXES)
-    pairs[MIDDLE_OFFSETS // 4] = _compute_lane_offsets(codes, SHORT_AXES, HEAD_AXES)
-    pairs[FIRST_OFFSETS // 4] = _compute_lane_offsets(codes, 0, HEAD_AXES)
-    pairs[SECOND_OFFSETS // 4] = _compute_lane_offsets(codes, HEAD_AXES, PLANE_AXES)
+def _load_codes(record: StructPointer) -> Vector:
+    return convert_to_float(load_vector(get_slot_codes(record), HEAD_AXES))
 
 
 @compile_inline
@@ -112,27 +99,47 @@ def encode_pairs(
     workspace: StructPointer,
     cell: StructPointer,
     slot_index: int,
+    unit: np.float32,
     divisor: int,
 ) -> None:
     """Set the integer scan's fields of a slot whose stages are complete."""
     head_codes, bias = get_head_codes(workspace, slot_index), 0
     slot, pairs = get_plane_slot(head_codes), get_head_pairs(workspace, slot_index)
     slot.is_eligible = divisor > 0 and workspace.slots[slot_index].squared_norm == 0
+    factor, code_factor = -TWO * unit, get_slot_stage(workspace, cell, 0, slot_index).factor
+    code_factor = min(code_factor, get_slot_stage(workspace, cell, 1, slot_index).factor)
     for stage in range(2):
         record = get_slot_stage(workspace, cell, stage, slot_index)
-        tail = np.ceil(np.float64(record.tail_factor) / record.factor)
+        tail = np.ceil(np.float64(record.tail_factor) / factor)
         if tail <= MAX_TAIL_CODE:
             pairs[stage] = int64(tail) << 16 | divisor
         else:
             slot.is_eligible = False
-        codes = load_vector(get_slot_codes(record), HEAD_AXES)
-        store_integers(head_codes + stage * HEAD_AXES, codes)
+        codes, target = get_slot_codes(record), head_codes + stage * HEAD_AXES
+        if HAS_NARROW_SUMS:  # Its integer scan reads the records, so these codes may be rounded.
+            store_vector(target, round_lanes(_load_codes(record) * (record.factor / code_factor)))
+            even_bias = 0
+            for axis in range(0, HEAD_AXES, 4):
+                even_bias -= CODE_OFFSET * (codes[axis] + codes[axis + 1])
+            record.lane_offsets = (record.bias - even_bias) << 16 | even_bias & 0xFFFF
+            record.multipliers = 0x10001 * int64(np.rint(record.factor / factor))
+        else:
+            store_integers(target, load_vector(codes, HEAD_AXES))
+            record.lane_offsets = record.bias
         bias += record.bias * (PRODUCT_OFFSET // CODE_OFFSET)
-    if HAS_NARROW_SUMS:
-        _encode_narrow_fields(head_codes, pairs, divisor)
-    factor = get_slot_stage(workspace, cell, 0, slot_index).factor
-    slot.scale, slot.inverse_unit = factor / -2, np.float32(-1) / factor
+    slot.scale, slot.code_scale = unit, code_factor / -2
+    slot.inverse_unit = np.float32(-1) / factor
     slot.bias, slot.threshold_offset = bias, -bias - THRESHOLD_MARGIN
+
+
+@compile_inline
+def _decode_head(workspace: StructPointer, cell: StructPointer, slot_index: int) -> Vector:
+    """Return the coordinates that the codes of the slot's first two stages stand for."""
+    buffer = workspace.anchor_choice.keys
+    for stage in range(2):
+        record = get_slot_stage(workspace, cell, stage, slot_index)
+        store_vector(buffer + stage * HEAD_AXES, _load_codes(record) * (record.factor / -2))
+    return load_vector(buffer, PLANE_AXES)
 
 
 @compile_function
@@ -145,7 +152,7 @@ def combine_anchors(
         for index in range(TILE_POINTS):
             head_codes = get_head_codes(workspace, min(first + index, slot_end - 1))
             store_integers(choice.codes + index * PLANE_AXES, load_vector(head_codes, PLANE_AXES))
-            choice.combinations[index].scale = get_plane_slot(head_codes).scale
+            choice.combinations[index].scale = get_plane_slot(head_codes).code_scale
         choose_anchors(anchors, choice)
         for index in range(min(TILE_POINTS, slot_end - first)):
             head_codes = get_head_codes(workspace, first + index)
@@ -164,7 +171,7 @@ def combine_anchors(
                 )
                 point += codes * (anchors.scales[anchor] * share)
                 mean_square += anchors.squared_norms[anchor] * share
-            patch = convert_to_float(load_vector(head_codes, PLANE_AXES)) * plane_slot.scale
+            patch = _decode_head(workspace, partition.cells[0], first + index)
             term = reduce_sum(point * (patch - point * (NORMAL_SCALE / 2)))
             score_term = workspace.slots[first + index].term
             term -= REACH_FACTOR * score_term
@@ -172,10 +179,6 @@ def combine_anchors(
             margin += RELATIVE_MARGIN * abs(score_term)
             plane_slot.term = term + (NORMAL_SCALE - 1) / 2 * mean_square - margin
             plane_slot.weights = weights
-            if HAS_NARROW_SUMS:
-                reach = REACH_FACTOR * (workspace.slots[first + index].limit + score_term)
-                plane_slot.first_stage_term = plane_slot.term + FIRST_STAGE_SHARE * reach
-                plane_slot.second_stage_term = plane_slot.term + SECOND_STAGE_SHARE * reach
 
 
 @compile_function
@@ -194,7 +197,7 @@ def select_seed_leaves(
         workspace.anchor_choice.keys,
     )
     blocks, block_bytes = segment.leaf_planes.target.blocks, count_block_bytes(partition.anchors)
-    key_count, factor = NEAR_GROUP_COUNT * GROUP_HALVES, get_plane_slot(codes).scale
+    key_count, factor = NEAR_GROUP_COUNT * GROUP_HALVES, get_plane_slot(codes).code_scale
     bias = int32(2 * compute_anchor_bias(codes))
     for index in range(2 * NEAR_GROUP_COUNT):
         if groups[index >> 1] < chunk.group_count:

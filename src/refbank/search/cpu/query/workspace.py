@@ -29,7 +29,9 @@ from refbank.search.cpu.format.centers import (
     allocate_center_buffers,
 )
 from refbank.search.cpu.format.layout import (
+    BLOCK_HALVES,
     BOX_LANES,
+    HALF_ROWS,
     HOMES,
     LEAF_ROWS,
     MAX_STAGE_COUNT,
@@ -41,6 +43,7 @@ from refbank.search.cpu.format.layout import (
     get_stage_axes,
 )
 from refbank.search.cpu.format.projection import PROJECTION, allocate_projection
+from refbank.search.cpu.runtime.head_products import CONTINUES_SUMS
 from refbank.search.cpu.runtime.tiles import TILE_BYTES, TILE_CONFIGURATION
 
 BATCH_QUERIES = 1024
@@ -94,7 +97,15 @@ SLOT = StructType(
 # All that one stage of a scan reads of a slot. The int8 codes of the stage's axes follow it.
 # Its `limit` and `slope` hold only for errors within the cell's subspace.
 SLOT_STAGE = StructType(
-    "SlotStage", factor=float32, bias=int32, tail_factor=float32, limit=float32, slope=float32
+    "SlotStage",
+    factor=float32,
+    bias=int32,
+    tail_factor=float32,
+    limit=float32,
+    slope=float32,
+    # For `multiply_stage`, in the first two stages of a cell with anchors:
+    lane_offsets=int32,
+    multipliers=int32,
 )
 SLOT_STAGE_BYTES = 32
 # What the integer scan reads of a slot is in three sections of one array: its int8 codes of the
@@ -105,26 +116,20 @@ HEAD_SECTION_BYTES = (MAX_BATCH_QUERIES + 21) * HEAD_SLOT_BYTES
 PLANE_SLOT = StructType(
     "PlaneSlot",
     table_offsets=int64,  # four uint16
-    # AVX2 tests a half from the first or from the second stage on if its plane reaches these.
-    first_stage_term=float32,
-    second_stage_term=float32,
     weights=int32,  # four int8
     bias=int32,  # cancels the offset of both stages' products
     term=float32,
-    scale=float32,
+    scale=float32,  # the unit of the integer sums, of which each stage's scale is a multiple
+    code_scale=float32,  # of the codes in the first section
     inverse_unit=float32,
     threshold_offset=float32,
     is_eligible=int32,  # for the integer scan
 )
-# AVX2's further int32 fields are in the third section, at these byte offsets from a slot's pairs:
-# the short stage's pair, and the `lane_offsets` of `multiply_narrow` for each range of axes.
-_PAIR_ARRAY_BYTES = 8 * (MAX_BATCH_QUERIES + 168)
-SHORT_PAIR, SHORT_OFFSETS = _PAIR_ARRAY_BYTES, _PAIR_ARRAY_BYTES + 4
-FIRST_OFFSETS, SECOND_OFFSETS = 2 * _PAIR_ARRAY_BYTES, 2 * _PAIR_ARRAY_BYTES + 4
-MIDDLE_OFFSETS = 3 * _PAIR_ARRAY_BYTES  # of the first stage's axes after those of the short stage
 CHUNK_SLOTS = 1024  # are scanned together
 LIST_ENTRIES = CHUNK_SLOTS + 64
 SAVED_ENTRIES = LIST_ENTRIES + 21  # avoids cache set conflicts between the two buffers
+# With `CONTINUES_SUMS`, the second stage runs once the first has saved this many visits' sums.
+BATCH_VISITS = 128
 # A thread's state in `head_scan.py`.
 HEAD_SCAN = StructType(
     "HeadScan",
@@ -146,6 +151,8 @@ HEAD_SCAN = StructType(
     list_starts=CPointer(int64),  # of 16 halves, their end, and 32 quarters
     list_counts=CPointer(int64),
     saved=CPointer(int32),
+    first_sums=CPointer(int32),  # the first stage's products, [visit of the batch][row]
+    sum_starts=CPointer(int64),  # [half], its first visit in `first_sums`
     tiles=CPointer(
         int64
     ),  # each has its start in `first_lists`, its half, and whether it is its first
@@ -154,9 +161,6 @@ HEAD_SCAN = StructType(
     **dict.fromkeys(("entries", "numbers", "group_masks", "visitors"), CPointer(uint16)),
     **dict.fromkeys(("half_masks", "first_lists", "second_lists"), CPointer(uint16)),
     **dict.fromkeys(("second_masks", "positions", "row_masks", "hits"), CPointer(uint16)),
-    # [half]; a half's list is ordered by the stage at which each visitor starts.
-    short_ends=CPointer(int64),
-    first_ends=CPointer(int64),
 )
 # One leaf to scan for the slots in `visitors[start:end]`.
 VISIT = StructType("Visit", leaf=int32, start=int32, end=int32)
@@ -186,7 +190,6 @@ COUNTERS = StructType(
     first_scans=int64,
     second_scans=int64,
     third_scans=int64,
-    short_scans=int64,
 )
 # The slots of one cell. A thread has its own, and uses the shared ones for a cell that is split.
 SLOT_TABLE = StructType(
@@ -360,8 +363,8 @@ def get_score_limit(slot: StructPointer, error: Any) -> Any:
 
 
 def _allocate_head_scan(query_count: int) -> Struct:
-    sizes = dict.fromkeys(("visitors", "positions", "row_masks", "hits"), 1)
-    sizes |= {"half_masks": 3, "first_lists": 3 * 17, "second_lists": 33, "second_masks": 2}
+    sizes = dict.fromkeys(("visitors", "half_masks", "positions", "row_masks", "hits"), 1)
+    sizes |= {"first_lists": 3 * 17, "second_lists": 33, "second_masks": 2}
     fields: dict[str, Any] = {
         name: 0 if dtype is None else np.empty(0, dtype)
         for name, dtype in HEAD_SCAN.target_dtypes.items()
@@ -373,8 +376,10 @@ def _allocate_head_scan(query_count: int) -> Struct:
     fields["candidate_counts"] = allocate_aligned(query_count, np.int32)
     fields["thresholds"] = allocate_aligned(2 * HEAD_SLOT_BYTES * LIST_ENTRIES, np.int8)
     fields["list_starts"], fields["list_counts"] = np.zeros((2, 64), np.int64)
-    fields["short_ends"], fields["first_ends"] = np.zeros((2, 16), np.int64)
     fields["saved"] = allocate_aligned(2 * 16 * SAVED_ENTRIES, np.int32)
+    fields["sum_starts"] = np.zeros(BLOCK_HALVES, np.int64)
+    if CONTINUES_SUMS:
+        fields["first_sums"] = allocate_aligned(HALF_ROWS * (BATCH_VISITS + LIST_ENTRIES), np.int32)
     fields["tiles"], fields["tile_configuration"] = (
         np.zeros(CHUNK_SLOTS, np.int64),
         TILE_CONFIGURATION,

@@ -8,14 +8,13 @@ from __future__ import annotations
 from typing import Any
 
 import numpy as np
-from llvmlite import binding, ir
+from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
 from refbank.compute.compiler import CPU_FEATURES, INSTRUCTION_SET
 from refbank.compute.simd import (
-    INT1,
     INT8,
     INT16,
     INT32,
@@ -33,26 +32,30 @@ from refbank.search.cpu.runtime.products import (
     REGISTER,
     SIGN_BITS,
     WORDS,
+    emit_barrier,
     emit_byte_products,
     emit_concatenation,
     emit_multiply_add,
-    emit_ordered_add,
+    emit_stack_alignment,
     emit_steps,
-    emit_widening_add,
 )
 
 LANE_COUNT, WORD_COUNT = 16, 8  # rows, and words of 4 axes
 _IS_AVX512, _IS_X86 = INSTRUCTION_SET == "avx512_vnni", REGISTER_LANES > 4
-FIRST_TILE, TILE = 6 if _IS_AVX512 else 2 if HAS_NARROW_SUMS else 4, 4  # patches
+FIRST_TILE, TILE = (
+    {"avx512_vnni": 6, "avx_vnni": 2, "avx2": 2}.get(INSTRUCTION_SET, 4),
+    4,
+)  # patches
+# With 256-bit registers, the second stage continues the first one's sums, and both use
+# `multiply_stage`. AVX-512 multiplies again in less time than it would take to save them.
+CONTINUES_SUMS = REGISTER_LANES == 8
 # A product of `multiply_rows` exceeds that of the signed codes by this times the patch codes' sum.
-PRODUCT_OFFSET = 0 if INSTRUCTION_SET in ("avx2", "arm_dot_product") else 128
+PRODUCT_OFFSET = 0 if CONTINUES_SUMS or INSTRUCTION_SET == "arm_dot_product" else 128
 PREFETCH_PAIR_BYTES = 128
 LIST_PADDING = 32  # entries or masks that may be written or read after the end of a list
 
 SUMS, _FLOATS = VectorType(types.int32, LANE_COUNT), VectorType(types.float32, LANE_COUNT)
 _SUMS, _BYTE_POINTER = ir.VectorType(INT32, LANE_COUNT), types.CPointer(types.uint8)
-
-binding.initialize_native_asmparser()
 
 
 def _emit_offset(builder: Any, pointer: Any, offset: Any) -> Any:
@@ -158,7 +161,7 @@ def multiply_rows(
     """Return the tuples `first` and `second`, plus each patch's products with the two matrices.
 
     `patches` point to the 32 int8 codes for the first matrix. Those for the second one are
-    `distance` bytes further: 0 or 32. AVX2 uses `multiply_narrow` instead.
+    `distance` bytes further: 0 or 32.
     """
     result_type = types.UniTuple(first, 2)
 
@@ -178,56 +181,61 @@ def multiply_rows(
     return result_type(rows, patches, distance, first, second), generate_code
 
 
+def _emit_stage_step(builder: Any, sums: Any, rows: Any, codes: Any) -> Any:
+    if HAS_NARROW_SUMS:
+        products = emit_byte_products(builder, rows, codes)
+        return emit_barrier(builder, builder.add(builder.bitcast(sums, WORDS), products))
+    return emit_barrier(builder, emit_multiply_add(builder, sums, rows, codes, 8))
+
+
 @intrinsic(prefer_literal=True)
-def multiply_narrow(
+def multiply_stage(
     typing_context: Any,
     matrix: Any,
     stride: Any,
     quarter_count: Any,
     patches: Any,
-    first_axis: Any,
-    axis_count: Any,
     lane_offsets: Any,
+    multipliers: Any,
 ) -> Any:
-    """Return AVX2's products [quarter][patch] of signed codes, on a constant range of axes.
+    """Return the products [quarter][patch] of the rows' signed codes, in 256-bit registers.
 
-    `matrix` starts at `first_axis`, and has a line of 16 * `quarter_count` rows times 4 uint8 axes
-    every `stride` bytes. `patches` point to the int8 codes of axis 0. The range must lie in one
-    block of 32 codes with a `compute_query_scale`, because it is added in 16 bits as in
-    `leaf_products.py`. Those sums start from the patch's int32 in `lane_offsets`: two int16 that
-    cancel the rows' offset in the products of the first and of the last two axes of the words.
+    `matrix` has 8 lines, `stride` bytes apart, of 16 * `quarter_count` rows times 4 uint8 axes.
+    `patches` point to 32 int8 codes with a `compute_query_scale`. Each patch's sums start from its
+    int32 in `lane_offsets`, which is -128 times the sum of its codes.
+
+    AVX2 adds in 16 bits, as in `leaf_products.py`. Its `lane_offsets` are two int16: for the first
+    two axes of each line, and for the last two. It multiplies both sums by the two int16 in
+    `multipliers` as it widens them. AVX-VNNI ignores those.
     """
     quarter_type = types.UniTuple(SUMS, len(patches))
     result_type = types.UniTuple(quarter_type, quarter_count.literal_value)
     columns = range(result_type.count * LANE_COUNT // REGISTER_LANES)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        pointers, offsets = (cgutils.unpack_tuple(builder, values[i]) for i in (3, 6))
-        sums = [
-            [builder.bitcast(emit_broadcast(builder, offset, REGISTER_LANES), WORDS)] * len(columns)
-            for offset in offsets
-        ]
-        for word in range(axis_count.literal_value // 4):
+        emit_stack_alignment(builder)
+        pointers, offsets, factors = (cgutils.unpack_tuple(builder, v) for v in values[3:])
+        sums = [[emit_broadcast(builder, word, REGISTER_LANES)] * len(columns) for word in offsets]
+        for word in range(WORD_COUNT):
             line = builder.gep(values[0], [builder.mul(values[1], INT64(word))])
-            rows = [
-                emit_load(builder, _emit_offset(builder, line, 4 * REGISTER_LANES * c), REGISTER)
-                for c in columns
-            ]
-            for pointer, totals in zip(pointers, sums, strict=True):
-                codes = _emit_word(builder, pointer, first_axis.literal_value + 4 * word)
-                for column in columns:
-                    products = emit_byte_products(builder, rows[column], codes)
-                    totals[column] = emit_ordered_add(builder, totals[column], products)
-        wide = [[emit_widening_add(builder, REGISTER(None), w) for w in row] for row in sums]
+            patch_codes = [_emit_word(builder, pointer, 4 * word) for pointer in pointers]
+            for column in columns:
+                address = _emit_offset(builder, line, 4 * REGISTER_LANES * column)
+                rows = emit_load(builder, address, REGISTER)
+                for codes, totals in zip(patch_codes, sums, strict=True):
+                    totals[column] = _emit_stage_step(builder, totals[column], rows, codes)
+        for totals, factor in zip(sums, factors if HAS_NARROW_SUMS else [], strict=False):
+            words = emit_broadcast(builder, factor, REGISTER_LANES)
+            totals[:] = [emit_multiply_add(builder, REGISTER(None), t, words, 16) for t in totals]
         quarters = [
             context.make_tuple(
-                builder, quarter_type, [emit_concatenation(builder, r[c : c + 2]) for r in wide]
+                builder, quarter_type, [emit_concatenation(builder, t[c : c + 2]) for t in sums]
             )
             for c in columns[::2]
         ]
         return context.make_tuple(builder, result_type, quarters)
 
-    arguments = matrix, types.int64, quarter_count, patches, first_axis, axis_count, lane_offsets
+    arguments = matrix, types.int64, quarter_count, patches, lane_offsets, multipliers
     return result_type(*arguments), generate_code
 
 
@@ -241,17 +249,6 @@ def broadcast_integer(typing_context: Any, value: Any) -> Any:
 @intrinsic
 def add_integers(typing_context: Any, first: Any, second: Any) -> Any:
     return SUMS(SUMS, SUMS), create_generator(lambda builder, _, *values: builder.add(*values))
-
-
-@intrinsic
-def keep_where_below(typing_context: Any, values: Any, bounds: Any, limit: Any) -> Any:
-    """Return `values` with zero in each lane that `compare_at_most(limit, bounds)` sets."""
-
-    def emit(builder: Any, result_type: Any, vector: Any, right: Any, scalar: Any) -> Any:
-        is_cleared = builder.fcmp_ordered("<=", emit_broadcast(builder, scalar, LANE_COUNT), right)
-        return builder.select(is_cleared, _SUMS(None), vector)
-
-    return SUMS(SUMS, _FLOATS, types.float32), create_generator(emit)
 
 
 @intrinsic
@@ -366,17 +363,16 @@ def _create_shuffle_table() -> bytearray:
     return bytearray((2 * lanes[:, :, None] + np.arange(2)).astype(np.uint8).tobytes())
 
 
-def _emit_compression(context: Any, builder: Any, entries: Any, kept_bits: Any) -> Any:
+def _emit_compression(context: Any, builder: Any, entries: Any, is_kept: Any) -> Any:
     if entries.type.count == 32:
-        name, is_kept = "llvm.x86.avx512.mask.compress.v32i16", ir.VectorType(INT1, 32)
-        kept = builder.bitcast(builder.trunc(kept_bits, INT32), is_kept)
-        return emit_call(builder, name, entries.type, entries, entries, kept)
+        name = "llvm.x86.avx512.mask.compress.v32i16"
+        return emit_call(builder, name, entries.type, entries, entries, is_kept)
     if entries.type.count == 1:
         return entries
     shuffles, byte_type = _create_shuffle_table(), ir.VectorType(INT8, 16)
     constant = ir.ArrayType(INT8, len(shuffles))(shuffles)
     table = context.insert_unique_const(builder.module, "compression_shuffles", constant)
-    offset = builder.mul(kept_bits, INT64(16))
+    offset = builder.mul(builder.zext(builder.bitcast(is_kept, INT8), INT64), INT64(16))
     shuffle = emit_load(builder, _emit_offset(builder, table, offset), byte_type)
     name = "llvm.x86.ssse3.pshuf.b.128" if _IS_X86 else "llvm.aarch64.neon.tbl1.v16i8"
     return emit_call(builder, name, byte_type, builder.bitcast(entries, byte_type), shuffle)
@@ -390,30 +386,23 @@ def select_entries(
 
     The padding of `masks` must be zero. `target` may be `entries`.
     """
-    # A step tests its masks at once, and then compresses its entries in groups.
-    step = group_size = 1 if INSTRUCTION_SET == "portable" else 8
+    step = 1 if INSTRUCTION_SET == "portable" else 8
     if _IS_AVX512 and "+avx512vbmi2" in CPU_FEATURES:
-        step = group_size = 32
-    elif REGISTER_LANES == 8:
         step = 32
-    mask_type, group_type = ir.VectorType(INT16, step), ir.VectorType(INT16, group_size)
-    pointer = types.CPointer(types.uint16)
+    vector_type, pointer = ir.VectorType(INT16, step), types.CPointer(types.uint16)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         total, tested = cgutils.alloca_once_value(builder, INT64(0)), values[3]
         with emit_steps(builder, values[4], step) as start:
-            flags = emit_load(builder, builder.gep(values[2], [start]), mask_type)
+            loaded, flags = (
+                emit_load(builder, builder.gep(p, [start]), vector_type) for p in values[1:3]
+            )
             flags = builder.and_(flags, emit_broadcast(builder, tested, step))
-            is_kept = builder.icmp_unsigned("!=", flags, mask_type(None))
-            step_bits = builder.zext(builder.bitcast(is_kept, ir.IntType(step)), INT64)
-            for first in range(0, step, group_size):
-                source = builder.gep(values[1], [builder.add(start, INT64(first))])
-                kept_bits = builder.lshr(step_bits, INT64(first))
-                kept_bits = builder.and_(kept_bits, INT64(2**group_size - 1))
-                loaded = emit_load(builder, source, group_type)
-                packed = _emit_compression(context, builder, loaded, kept_bits)
-                _emit_store(builder, builder.gep(values[0], [builder.load(total)]), packed)
-                builder.store(builder.add(builder.load(total), builder.ctpop(kept_bits)), total)
+            is_kept = builder.icmp_unsigned("!=", flags, vector_type(None))
+            packed = _emit_compression(context, builder, loaded, is_kept)
+            _emit_store(builder, builder.gep(values[0], [builder.load(total)]), packed)
+            kept = builder.ctpop(builder.zext(builder.bitcast(is_kept, ir.IntType(step)), INT64))
+            builder.store(builder.add(builder.load(total), kept), total)
         return builder.load(total)
 
     return types.int64(pointer, pointer, pointer, types.uint16, types.int64), generate_code

@@ -36,15 +36,16 @@ from refbank.search.cpu.runtime.products import (
     HAS_NARROW_SUMS,
     QUERY_CODE_LIMIT,
     STEP_BYTES,
+    emit_barrier,
     emit_byte_products,
-    emit_ordered_add,
     emit_prefetch_step,
     emit_steps,
     emit_widening_add,
+    multiply_columns,
     multiply_tile,
 )
 
-_ROW_COUNT, _BLOCK_BYTES = 64, 2 * STEP_BYTES
+_ROW_COUNT, _QUARTER_ROW_COUNT, _BLOCK_BYTES = 64, 16, 2 * STEP_BYTES
 # A 16-bit lane receives 16 products of a block, with row codes of a magnitude up to 128. The query
 # codes' magnitudes may thus sum to 255, of which rounding adds at most 8.
 _MAX_CODE_SUM = 247
@@ -94,16 +95,23 @@ def _emit_offset_correction(builder: Any, query: Any, byte_count: int) -> Any:
 
 
 def _emit_block(
-    builder: Any, matrix: Any, queries: list[Any], byte_count: int, source: Any, target: Any
+    builder: Any,
+    matrix: Any,
+    row_count: int,
+    queries: list[Any],
+    byte_count: int,
+    source: Any,
+    target: Any,
 ) -> None:
     """Write `source` plus the products of `byte_count` axes to `target`: int32 [query][row]."""
     corrections = [_emit_offset_correction(builder, query, byte_count) for query in queries]
-    pass_bytes = _REGISTER_BYTES * (_SUM_REGISTER_COUNT // len(queries))
+    pass_bytes = min(_REGISTER_BYTES * (_SUM_REGISTER_COUNT // len(queries)), 4 * row_count)
     offsets = range(0, pass_bytes, _REGISTER_BYTES)
-    with emit_steps(builder, INT64(4 * _ROW_COUNT), pass_bytes) as start:
+    with emit_steps(builder, INT64(4 * row_count), pass_bytes) as start:
 
         def emit_address(array: Any, line: int, offset: int) -> Any:
-            return builder.gep(builder.gep(array, [start]), [INT64(4 * _ROW_COUNT * line + offset)])
+            line_bytes = 4 * (_ROW_COUNT if array is matrix else row_count)
+            return builder.gep(builder.gep(array, [start]), [INT64(line_bytes * line + offset)])
 
         sums = {(line, offset): _WORDS(None) for line in range(len(queries)) for offset in offsets}
         for word in range(byte_count // 4):
@@ -113,7 +121,8 @@ def _emit_block(
                 codes = emit_broadcast(builder, codes, _REGISTER.count)
                 for offset, elements in zip(offsets, rows, strict=True):
                     products = emit_byte_products(builder, elements, codes)
-                    sums[line, offset] = emit_ordered_add(builder, sums[line, offset], products)
+                    total = builder.add(sums[line, offset], products)
+                    sums[line, offset] = emit_barrier(builder, total)
         for (line, offset), words in sums.items():
             total = emit_load(builder, emit_address(source, line, offset), _REGISTER)
             total = emit_widening_add(builder, total, builder.add(words, corrections[line]))
@@ -121,24 +130,25 @@ def _emit_block(
             builder.store(total, address)
 
 
-@intrinsic
+@intrinsic(prefer_literal=True)
 def _multiply_in_blocks(
     typing_context: Any,
     matrix: Any,
+    row_count: Any,
     byte_count: Any,
     queries: Any,
-    biases: Any,
     prefetch_start: Any,
     prefetch_step: Any,
 ) -> Any:
-    result_type = types.UniTuple(VectorType(types.int32, _ROW_COUNT), len(queries))
+    lane_count = row_count.literal_value
+    result_type = types.UniTuple(VectorType(types.int32, lane_count), len(queries))
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         array_type = context.get_value_type(result_type)
         with builder.goto_entry_block():  # `alloca_once` would zero it.
             sums = builder.alloca(array_type)
         zeros = context.insert_unique_const(
-            builder.module, f"zeros_{len(queries)}", array_type(None)
+            builder.module, f"zeros_{len(queries)}_{lane_count}", array_type(None)
         )
         sums.align = zeros.align = _REGISTER_BYTES
         target = builder.bitcast(sums, INT8.as_pointer())
@@ -146,24 +156,25 @@ def _multiply_in_blocks(
         prefetch_cursor = cgutils.alloca_once_value(builder, values[4])
 
         def emit_axes(start: Any, count: int) -> None:
-            step = builder.mul(values[5], INT64(count // STEP_BYTES))
-            emit_prefetch_step(builder, prefetch_cursor, step)
+            if prefetch_start != types.none:
+                step = builder.mul(values[5], INT64(count // STEP_BYTES))
+                emit_prefetch_step(builder, prefetch_cursor, step)
             rows = builder.gep(values[0], [builder.mul(start, INT64(_ROW_COUNT))])
-            codes = [builder.gep(q, [start]) for q in cgutils.unpack_tuple(builder, values[2])]
-            _emit_block(builder, rows, codes, count, builder.load(source), target)
+            codes = [builder.gep(q, [start]) for q in cgutils.unpack_tuple(builder, values[3])]
+            _emit_block(builder, rows, lane_count, codes, count, builder.load(source), target)
             builder.store(target, source)
 
-        end = builder.and_(values[1], INT64(-_BLOCK_BYTES))
+        end = builder.and_(values[2], INT64(-_BLOCK_BYTES))
         with (
             builder.if_then(builder.icmp_signed(">", end, INT64(0))),
             emit_steps(builder, end, _BLOCK_BYTES) as start,
         ):
             emit_axes(start, _BLOCK_BYTES)
-        with builder.if_then(builder.icmp_signed("<", end, values[1])):
+        with builder.if_then(builder.icmp_signed("<", end, values[2])):
             emit_axes(end, STEP_BYTES)
         return builder.load(sums, align=_REGISTER_BYTES)
 
-    arguments = matrix, types.int64, queries, biases, prefetch_start, types.int64
+    arguments = matrix, row_count, types.int64, queries, prefetch_start, types.int64
     return result_type(*arguments), generate_code
 
 
@@ -182,8 +193,18 @@ def multiply_leaf(
     """
     if HAS_NARROW_SUMS:
         return _multiply_in_blocks(
-            matrix, byte_count, queries, biases, prefetch_start, prefetch_step
+            matrix, _ROW_COUNT, byte_count, queries, prefetch_start, prefetch_step
         )
     return multiply_tile(
         matrix, _ROW_COUNT, byte_count, queries, biases, prefetch_start, prefetch_step
     )
+
+
+@compile_inline
+def multiply_quarter(
+    matrix: Pointer, byte_count: int, queries: tuple[Pointer, ...], biases: tuple[np.int32, ...]
+) -> Any:
+    """Like `multiply_leaf`, for the 16 rows of a leaf that start at `matrix`."""
+    if HAS_NARROW_SUMS:
+        return _multiply_in_blocks(matrix, _QUARTER_ROW_COUNT, byte_count, queries, None, 0)
+    return multiply_columns(matrix, _QUARTER_ROW_COUNT, byte_count, queries, biases, None, 0)

@@ -31,7 +31,7 @@ from refbank.compute.simd import (
 # Whether a scan of rows adds its products in 16 bits; see `leaf_products.py`.
 HAS_NARROW_SUMS = INSTRUCTION_SET == "avx2"
 # AVX2's vpmaddubsw saturates the sum of two byte products at 32767, and 2 * 255 * 64 is less.
-QUERY_CODE_LIMIT = 64 if INSTRUCTION_SET == "avx2" else 127
+QUERY_CODE_LIMIT = 64 if HAS_NARROW_SUMS else 127
 STEP_BYTES = 16
 # The registers that can hold sums besides the operands.
 _SUM_REGISTER_COUNT = 16 if INSTRUCTION_SET in ("avx512_vnni", "arm_dot_product") else 8
@@ -50,10 +50,22 @@ def emit_widening_add(builder: Any, sums: Any, words: Any) -> Any:
     return emit_multiply_add(builder, sums, words, WORDS([1] * WORDS.count), 16)
 
 
-def emit_ordered_add(builder: Any, first: Any, second: Any) -> Any:
-    """An empty instruction keeps LLVM from reordering the additions, which spills the sums."""
-    total = builder.add(first, second)
-    return builder.asm(ir.FunctionType(WORDS, [WORDS]), "", "=x,0", [total], True)
+def emit_barrier(builder: Any, sums: Any) -> Any:
+    """An empty instruction keeps LLVM from reordering operations until 16 registers spill."""
+    return builder.asm(ir.FunctionType(sums.type, [sums.type]), "", "=x,0", [sums], True)
+
+
+def emit_stack_alignment(builder: Any) -> None:
+    """Make the enclosing function align its stack, where 16 registers make it spill vectors.
+
+    LLVM otherwise spills them at multiples of 16 bytes. Depending on the caller's stack pointer,
+    one such store in a loop then crosses a page boundary, which can double the loop's time.
+    """
+    if REGISTER_LANES == 8:
+        with builder.goto_entry_block():
+            variable = builder.alloca(INT8)
+        variable.align = 4 * REGISTER_LANES
+        builder.asm(ir.FunctionType(ir.VoidType(), [variable.type]), "", "X", [variable], True)
 
 
 def emit_multiply_add(builder: Any, sums: Any, first: Any, second: Any, bits: int) -> Any:
@@ -182,6 +194,7 @@ def _type_tile_product(
             distance = builder.add(builder.mul(index, INT64(stride)), INT64(offset))
             return builder.gep(builder.bitcast(pointer, INT8.as_pointer()), [distance])
 
+        emit_stack_alignment(builder)
         prefetch_cursor = cgutils.alloca_once_value(builder, values[5])
         query_pointers = cgutils.unpack_tuple(builder, values[3])
         initial_sums = cgutils.unpack_tuple(builder, values[4])
@@ -224,6 +237,8 @@ def _type_tile_product(
                         for column, elements in columns.items():
                             total = builder.load(query_sums[column])
                             total = emit_multiply_add(builder, total, elements, words, bits)
+                            if REGISTER_LANES == 8:
+                                total = emit_barrier(builder, total)
                             builder.store(total, query_sums[column])
         totals = [
             [emit_concatenation(builder, list(map(builder.load, row))) for row in sums]

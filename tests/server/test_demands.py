@@ -116,6 +116,15 @@ def test_faulty_station_has_the_same_demand_on_any_number_of_replicas(rate, part
     assert many[0] < 2 * few[0]
 
 
+@pytest.mark.parametrize(("now", "expected_rate"), [(100, 10), (1000, 500)])
+def test_station_is_limited_while_the_node_has_recently_seen_another(now, expected_rate):
+    loads = OfferedLoads()
+    for name, count, sent_at in ("ordinary", 1, 0), ("fast", 1, 1), ("fast", 500, now - 0.5):
+        caller = Credential(credential_id=name, role="station", subject=name)
+        loads.record_attempt("p", caller, 1, 1, sent_at, offered_count=count, is_admitted=False)
+    assert loads.summarize_loads(now, 1)["p"].offered_parts_per_second == expected_rate
+
+
 def detect_surges(loads, recorded_rates):
     detector = SurgeDetector()
     return [

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import statistics
 import threading
 from collections import defaultdict
@@ -15,6 +16,7 @@ MAX_WINDOW_SECONDS = 3.0
 _BUCKET_SECONDS = 0.25
 # A station that offers more than both is faulty, and its excess calls for no replica.
 _ALLOWED_PARTS_PER_SECOND, _ALLOWED_RATIO_TO_MEDIAN = 10.0, 4.0
+_STATION_SECONDS = 600.0  # after its last part, a station still counts as one of the node's
 
 _Key = tuple[str, str | None]  # a part type, and a station's credential ID or None for other roles
 
@@ -34,10 +36,25 @@ class OfferedLoad(msgspec.Struct, frozen=True, kw_only=True):
     faulty_parts_per_second: float = 0.0  # of the offered ones, from stations beyond the allowance
 
 
-def compute_allowed_rate(station_rates: Collection[float]) -> float:
-    """Return the most parts per second that an ordinary station sends to one node."""
-    median_rate = statistics.median_low(station_rates or [0.0])
-    return max(_ALLOWED_PARTS_PER_SECOND, _ALLOWED_RATIO_TO_MEDIAN * median_rate)
+class StationAllowance:
+    """A node's only station credential may be that of a whole plant, and has no limit. A short
+    window would often show a faulty station alone, so the others count for longer."""
+
+    def __init__(self) -> None:
+        self._last_id: str | None = None
+        self._changed_at = -math.inf
+
+    def record_caller(self, caller: Credential, now: float) -> None:
+        if caller.role == "station" and caller.credential_id != self._last_id:
+            if self._last_id is not None:
+                self._changed_at = now
+            self._last_id = caller.credential_id
+
+    def compute_allowed_rate(self, station_rates: Collection[float], now: float) -> float:
+        """Return the most parts per second that an ordinary station sends to this node."""
+        has_idle_peer = len(station_rates) == 1 and now - self._changed_at < _STATION_SECONDS
+        median_rate = 0.0 if has_idle_peer else statistics.median_low(station_rates or [0.0])
+        return max(_ALLOWED_PARTS_PER_SECOND, _ALLOWED_RATIO_TO_MEDIAN * median_rate)
 
 
 def _create_sums() -> list[float]:
@@ -49,7 +66,7 @@ class OfferedLoads:
 
     def __init__(self) -> None:
         self._buckets: dict[int, defaultdict[_Key, list[float]]] = {}
-        self._lock = threading.Lock()
+        self._allowance, self._lock = StationAllowance(), threading.Lock()
 
     def record_attempt(
         self,
@@ -66,6 +83,7 @@ class OfferedLoads:
         index = int(now / _BUCKET_SECONDS)
         key = part_type, caller.credential_id if caller.role == "station" else None
         with self._lock:
+            self._allowance.record_caller(caller, now)
             if (bucket := self._buckets.get(index)) is None:
                 oldest_index = index - MAX_WINDOW_SECONDS / _BUCKET_SECONDS
                 self._buckets = {i: b for i, b in self._buckets.items() if i >= oldest_index}
@@ -90,7 +108,7 @@ class OfferedLoads:
                 rows[key].append(sums)
         rates = {k: [sum(c) / seconds for c in zip(*v, strict=True)] for k, v in rows.items()}
         station_rates = [values[0] for key, values in rates.items() if key[1] is not None]
-        allowed_rate = compute_allowed_rate(station_rates)
+        allowed_rate = self._allowance.compute_allowed_rate(station_rates, now)
         totals: defaultdict[str, list[float]] = defaultdict(_create_sums)
         for (part_type, station_id), values in rates.items():
             if station_id is not None and values[0] > allowed_rate:

@@ -12,7 +12,7 @@ import numpy as np
 
 from refbank.protocol.messages import Credential
 from refbank.server.scoring.fair_queue import compute_allowance
-from refbank.server.scoring.offered_load import compute_allowed_rate
+from refbank.server.scoring.offered_load import StationAllowance
 from refbank.server.scoring.searches import SearchJob
 
 _WINDOW_SECONDS = 10.0
@@ -46,7 +46,9 @@ def compute_demand_seconds(job: SearchJob, thread_count: int) -> float:
     return job.used_seconds + job.receive_seconds * thread_count / _SATURATING_TRANSIT_COUNT
 
 
-def _summarize_samples(samples: Sequence[_Sample], seconds: float) -> ScoringLoad:
+def _summarize_samples(
+    samples: Sequence[_Sample], seconds: float, rate_allowance: StationAllowance
+) -> ScoringLoad:
     """A station beyond the allowance is faulty: it is no sign of demand, and waits by design."""
     core_counts: defaultdict[str, float] = defaultdict(float)
     station_rates: defaultdict[str, float] = defaultdict(float)
@@ -56,7 +58,9 @@ def _summarize_samples(samples: Sequence[_Sample], seconds: float) -> ScoringLoa
             station_rates[sample.caller.credential_id] += sample.part_count / seconds
     allowance = compute_allowance(core_counts.values())
     delayed_ids = {key for key in station_rates if core_counts[key] > allowance}
-    allowed_rate = compute_allowed_rate(station_rates.values())
+    allowed_rate = rate_allowance.compute_allowed_rate(
+        station_rates.values(), samples[-1].finished_at
+    )
     faulty_ids = delayed_ids | {key for key, rate in station_rates.items() if rate > allowed_rate}
     ordinary = [s for s in samples if s.caller.credential_id not in delayed_ids]
     latencies = [s.latency_seconds for s in ordinary if s.latency_seconds is not None]
@@ -77,6 +81,7 @@ class ScoringStatistics:
 
     def __init__(self) -> None:
         self._samples: dict[str, deque[_Sample]] = {}
+        self._allowance = StationAllowance()
 
     def record_request(
         self,
@@ -88,9 +93,9 @@ class ScoringStatistics:
     ) -> None:
         if (samples := self._samples.get(part_type)) is None:
             samples = self._samples.setdefault(part_type, deque(maxlen=_MAX_SAMPLE_COUNT))
-        samples.append(
-            _Sample(time.monotonic(), caller, part_count, thread_seconds, latency_seconds)
-        )
+        now = time.monotonic()
+        self._allowance.record_caller(caller, now)
+        samples.append(_Sample(now, caller, part_count, thread_seconds, latency_seconds))
 
     def summarize_loads(self) -> dict[str, ScoringLoad]:
         now, loads = time.monotonic(), {}
@@ -99,5 +104,5 @@ class ScoringStatistics:
             if samples:
                 is_truncated = len(samples) == _MAX_SAMPLE_COUNT
                 seconds = now - samples[0].finished_at if is_truncated else _WINDOW_SECONDS
-                loads[part_type] = _summarize_samples(samples, seconds)
+                loads[part_type] = _summarize_samples(samples, seconds, self._allowance)
         return loads

@@ -29,6 +29,8 @@ from refbank.system.sockets import set_optional_option
 
 _IDLE_INTERVAL_SECONDS = 0.05  # while no connection has bytes to send
 _RATE_LIFETIME_SECONDS, _PATH_LIFETIME_SECONDS = 10.0, 300.0  # without a sample
+# Without progress, a connection first stops delaying the others' writes, and then loses its share.
+_STALL_SECONDS, _DEAD_SECONDS = 0.3, 3.0
 _MAX_RATE, _UNLIMITED_RATE = 2**31 - 1, -1
 _MAX_WRITE_AHEAD_SECONDS, _LATENESS_HALF_LIFE_SECONDS = 0.5, 1.0
 _TCP_INFO = struct.Struct("=16xI4xII36xI28xI16xQ16xII24xQ")
@@ -48,6 +50,10 @@ class TcpInfo(NamedTuple):
     receiver_limited_microseconds: int
 
     @property
+    def has_outstanding_bytes(self) -> bool:
+        return self.unsent_bytes > 0 or self.unacknowledged_segment_count > 0
+
+    @property
     def delivered_bytes(self) -> int:
         return self.acknowledged_bytes + self.selectively_acknowledged_count * self.segment_bytes
 
@@ -65,9 +71,23 @@ def read_tcp_info(connection: Any) -> TcpInfo | None:
 class _Connection:
     socket: Any
     info: TcpInfo
+    progressed_at: float
+    is_blocked: bool = False  # by its receiver or by lost packets, not by the rate
     is_writing: bool = True  # False while only the buffers hold the rest of the body
     is_sending: bool = True  # whether it takes a part of the link's rate
     option_value: int = _UNLIMITED_RATE
+
+    def record_info(self, info: TcpInfo, now: float) -> None:
+        previous, self.info = self.info, info
+        if info.delivered_bytes > previous.delivered_bytes or not previous.has_outstanding_bytes:
+            self.progressed_at = now
+        # A receiver that reads slowly also acknowledges late, which is not the link's delay.
+        is_limited = info.receiver_limited_microseconds > previous.receiver_limited_microseconds
+        stalled_seconds = now - self.progressed_at - info.round_trip_microseconds / 1e6
+        self.is_blocked = is_limited or stalled_seconds > _STALL_SECONDS
+        self.is_sending = (
+            info.unsent_bytes > 0 and not is_limited and stalled_seconds < _DEAD_SECONDS
+        )
 
     def set_rate(self, bytes_per_second: float) -> None:
         value = int(bytes_per_second) if bytes_per_second < _MAX_RATE else _UNLIMITED_RATE
@@ -98,50 +118,36 @@ class _Link:
         if (connection := self.connections.pop(key, None)) is not None:
             connection.set_rate(math.inf)
 
-    def _list_progress(self) -> list[tuple[TcpInfo, TcpInfo]]:
-        """Return the previous and the current state of each connection that the link limits."""
-        progress = []
+    def _read_connections(self, now: float) -> list[tuple[_Connection, TcpInfo]]:
+        """Return each open connection with its previous state, and release the finished ones."""
+        connections = []
         for key, connection in list(self.connections.items()):
-            previous, info = connection.info, read_tcp_info(connection.socket)
-            if info is None:
+            if (info := read_tcp_info(connection.socket)) is not None:
+                connections.append((connection, connection.info))
+                connection.record_info(info, now)
+            if info is None or not (connection.is_writing or info.has_outstanding_bytes):
                 self.release_connection(key)
-                continue
-            # A receiver that reads slowly also acknowledges late, which is not the link's delay.
-            if info.receiver_limited_microseconds > previous.receiver_limited_microseconds:
-                progress.append(
-                    (
-                        previous._replace(unsent_bytes=0),
-                        info._replace(unsent_bytes=0, round_trip_microseconds=0),
-                    )
-                )
-            else:
-                progress.append((previous, info))
-            connection.info, connection.is_sending = info, progress[-1][1].unsent_bytes > 0
-            has_bytes = info.unsent_bytes or info.unacknowledged_segment_count
-            if not (connection.is_writing or has_bytes):
-                self.release_connection(key)
-        return progress
+        return connections
 
     def sample_connections(self, now: float, write_ahead_seconds: float) -> None:
         delivered_bytes = retransmitted_bytes = unsent_bytes = timed_bytes = timed_sum = 0
         is_busy = self.queue.has_waiters()
         long_microseconds = 1e6 * (self.rate.path_seconds + MAX_COMPETING_DELAY_SECONDS)
-        for previous, info in self._list_progress():
+        for connection, previous in self._read_connections(now):
+            info = connection.info
             self.queue.segment_bytes = info.segment_bytes
-            byte_count = info.delivered_bytes - previous.delivered_bytes
-            delivered_bytes += byte_count
-            retransmitted_count = (
-                info.retransmitted_segment_count - previous.retransmitted_segment_count
-            )
-            retransmitted_bytes += retransmitted_count * info.segment_bytes
+            delivered_bytes += (byte_count := info.delivered_bytes - previous.delivered_bytes)
+            if connection.is_blocked:
+                continue
+            count = info.retransmitted_segment_count - previous.retransmitted_segment_count
+            retransmitted_bytes += count * info.segment_bytes
             unsent_bytes += info.unsent_bytes
             is_busy |= info.unsent_bytes > 0 or previous.unsent_bytes > 0
             # Transfers that fit in TCP's window never wait, but many of them fill a slow link.
             if previous.unacknowledged_segment_count:
                 is_busy |= info.round_trip_microseconds > long_microseconds
-            if byte_count > 0 and info.round_trip_microseconds:
-                timed_bytes += byte_count
-                timed_sum += byte_count * info.round_trip_microseconds
+            timed_bytes += max(byte_count, 0)
+            timed_sum += max(byte_count, 0) * info.round_trip_microseconds
         if is_busy:
             sample = LinkSample(
                 time.time(),
@@ -219,7 +225,9 @@ class LinkPacer:
             yield PacedWriter()
             return
         link = self._activate_link(host, info)
-        paced = link.connections.setdefault(id(connection), _Connection(connection, info))
+        paced = link.connections.setdefault(
+            id(connection), _Connection(connection, info, time.monotonic())
+        )
         paced.is_writing = paced.is_sending = True
         link.divide_rate()
         self._schedule_samples(MIN_INTERVAL_SECONDS)

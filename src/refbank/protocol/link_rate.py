@@ -18,7 +18,7 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-TARGET_DELAY_SECONDS = 0.006
+TARGET_DELAY_SECONDS = 0.004
 MAX_COMPETING_DELAY_SECONDS = 0.1  # a tenth of etcd's election timeout
 MIN_BYTES_PER_SECOND = 25_000  # above the rate at which a node ends a request as too slow
 MIN_INTERVAL_SECONDS = 0.01

@@ -106,9 +106,6 @@ class GroupNode:
     def has_slow_link(self, member):
         return False
 
-    def is_congested(self):
-        return False
-
     def list_admitted(self, members):
         return [member for member in members if self._nodes[int(member.node_id)].is_admitted]
 

@@ -31,6 +31,7 @@ _IDLE_INTERVAL_SECONDS = 0.05  # while no connection has bytes to send
 _RATE_LIFETIME_SECONDS, _PATH_LIFETIME_SECONDS = 10.0, 300.0  # without a sample
 # Without progress, a connection first stops delaying the others' writes, and then loses its share.
 _STALL_SECONDS, _DEAD_SECONDS = 0.3, 3.0
+_OPEN_WINDOW_SEGMENT_COUNT = 8  # A receiver that allows as many may just be behind a long queue.
 _MAX_RATE, _UNLIMITED_RATE = 2**31 - 1, -1
 _MAX_WRITE_AHEAD_SECONDS, _LATENESS_HALF_LIFE_SECONDS = 0.5, 1.0
 _TCP_INFO = struct.Struct("=16xI4xII36xI28xI16xQ16xII24xQ")
@@ -83,6 +84,7 @@ class _Connection:
             self.progressed_at = now
         # A receiver that reads slowly also acknowledges late, which is not the link's delay.
         is_limited = info.receiver_limited_microseconds > previous.receiver_limited_microseconds
+        is_limited &= info.unacknowledged_segment_count < _OPEN_WINDOW_SEGMENT_COUNT
         stalled_seconds = now - self.progressed_at - info.round_trip_microseconds / 1e6
         self.is_blocked = is_limited or stalled_seconds > _STALL_SECONDS
         self.is_sending = (

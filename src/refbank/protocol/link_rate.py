@@ -4,10 +4,10 @@ The rate is the delivered one, corrected so that the delay approaches a target. 
 lengthens the queue, and thereby displaces the transfers. Senders cannot tell each other from such
 traffic, so they all follow one cycle of the wall clock:
 
-1. Those that other traffic has starved compete with it for a second, as plain TCP would.
-2. All yield.
-3. All slow down briefly, which empties a queue of their own. What remains belongs to other traffic
-   or to a longer path, and becomes part of the base round trip.
+1. If other traffic saturates the link, they compete with it for a second, as plain TCP would.
+2. They yield.
+3. They slow down briefly, which empties a queue of their own. If it remains in each cycle, other
+   traffic saturates the link. A delay that never ends becomes part of the base round trip.
 
 See journal/link-pacing.md.
 """
@@ -28,13 +28,17 @@ _BURST_BYTES, MIN_KERNEL_RATE = 2**16, 4_000_000
 
 _CYCLE_SECONDS, _COMPETITION_SECONDS, _DRAIN_SECONDS = 2.0, 1.0, 0.2
 _DRAIN_GAIN = 0.88
+_REBASE_SECONDS = 1.5 * _CYCLE_SECONDS  # includes a drain
 _MIN_DRAINED_SHARE = 0.15  # below which other traffic saturates the link
 _MIN_SHARE = 0.15  # of the link's capacity
 _KEPT_SHARE = 0.75  # of the recent mean rate, between two competitions
+_DISPLACED_SHARE = 0.8  # of the peak rate, below which other traffic has arrived
+_RECOVERED_SHARE = 0.9  # of the peak rate, to which an empty queue lets the rate return at once
 _MAX_LOSS_SHARE = 0.02
 _MIN_SEGMENTS_PER_SECOND = 15
 _INTERVAL_SEGMENT_COUNT, _MAX_INTERVAL_SECONDS = 12, 0.15  # fewer acknowledgements are too noisy
-_MIN_FAST_RATE = 40e6
+_MIN_FAST_RATE = 40e6  # A live part then takes two intervals.
+_START_SECONDS = 1.0  # in which the kernel sends what was written before there was a rate
 _DELIVERY_WEIGHT = 0.4  # of an interval in the smoothed rate
 _DELAYED_ACK_SECONDS = 0.045
 _PEAK_SECONDS, _CAPACITY_SECONDS = 0.4, 15.0
@@ -89,6 +93,7 @@ class LinkRate:
         self.path_seconds = self._base_seconds = path_seconds
         self._peak = _WindowedMaximum(_PEAK_SECONDS)
         self._capacity = _WindowedMaximum(_CAPACITY_SECONDS)
+        self._age_seconds = 0.0  # of all samples
         self._delivered_rate: float | None = None
         self._mean_rate = 0.0  # the same over a longer time
         self._round_trips: deque[float] = deque(maxlen=3)  # of the last intervals
@@ -96,7 +101,7 @@ class LinkRate:
         self._elapsed_seconds, self._delivered_bytes, self._round_trip_seconds = 0.0, 0, math.inf
         # For how long the queue has exceeded its target, and the shortest round trip meanwhile.
         self._excess_seconds, self._excess_round_trip = 0.0, math.inf
-        self._empty_interval_count = 0
+        self._empty_response_count = 0.0  # for how many response times the queue has been empty
         self._excess_lost_bytes = 0.0  # recently, beyond _MAX_LOSS_SHARE
         self._drained_share = 1.0  # of the recent drains' time, in which the queue was short
 
@@ -108,6 +113,7 @@ class LinkRate:
 
     def record_sample(self, sample: LinkSample) -> None:
         self._elapsed_seconds += sample.elapsed_seconds
+        self._age_seconds += sample.elapsed_seconds
         self._delivered_bytes += sample.delivered_bytes
         decay = 0.5 ** (sample.elapsed_seconds / _CYCLE_SECONDS)
         lost_bytes = sample.retransmitted_bytes - _MAX_LOSS_SHARE * sample.delivered_bytes
@@ -122,22 +128,24 @@ class LinkRate:
             and self._elapsed_seconds >= max(0.8 * MIN_INTERVAL_SECONDS, self._base_seconds / 2)
             and (has_enough_bytes or self._elapsed_seconds >= _MAX_INTERVAL_SECONDS)
         ):
-            # A long queue that overflows also drops heartbeats, whoever has filled it.
-            max_seconds = self.path_seconds + MAX_COMPETING_DELAY_SECONDS
-            is_overflowing = self._excess_lost_bytes > 0 and self._round_trip_seconds > max_seconds
-            if is_overflowing:
-                self._base_seconds = min(self._base_seconds, max_seconds)
-            interval = self._measure_interval(sample)
-            self._update_base(interval)
-            rate = self._compute_rate(interval, sample.unix_time % _CYCLE_SECONDS)
-            min_rate: float = max(
-                MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes
-            )
-            if is_overflowing:
-                rate, min_rate = min(rate, self._correct_rate(interval)), min_rate / 2
-            self.bytes_per_second = max(rate, min_rate)
+            self._update_rate(sample)
             self._elapsed_seconds, self._delivered_bytes = 0.0, 0
             self._round_trip_seconds = math.inf
+
+    def _update_rate(self, sample: LinkSample) -> None:
+        max_seconds = self.path_seconds + MAX_COMPETING_DELAY_SECONDS
+        # A long queue that overflows also drops heartbeats, so no share of it is claimed.
+        is_overflowing = self._excess_lost_bytes > 0 and self._round_trip_seconds > max_seconds
+        if is_overflowing:
+            self._base_seconds = min(self._base_seconds, max_seconds)
+        interval = self._measure_interval(sample)
+        self._update_base(interval)
+        rate = self._compute_rate(interval, sample.unix_time % _CYCLE_SECONDS)
+        min_rate = max(MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes)
+        if is_overflowing:
+            rate = min(rate, self._correct_rate(interval))
+        must_yield = is_overflowing or _is_draining(sample.unix_time)
+        self.bytes_per_second = max(rate, min_rate / 2 if must_yield else min_rate)
 
     def _measure_interval(self, sample: LinkSample) -> _Interval:
         seconds = self._elapsed_seconds
@@ -149,18 +157,23 @@ class LinkRate:
         capacity = max(self._capacity.update_maximum(delivered, seconds), MIN_BYTES_PER_SECOND)
         segment_seconds = sample.segment_bytes / capacity
         # A receiver acknowledges a segment only with the next one, or after its timer.
-        noise_seconds = min(2 * sample.connection_count * segment_seconds, _DELAYED_ACK_SECONDS)
-        if capacity >= MIN_KERNEL_RATE:  # A burst's last segment waits for the others.
+        noise_seconds = 2 * sample.connection_count * segment_seconds
+        # A burst's last segment waits for the others.
+        if self._age_seconds < _START_SECONDS:
+            noise_seconds = max(noise_seconds, _BURST_BYTES / capacity / 2)
+        elif capacity >= MIN_KERNEL_RATE:
             noise_seconds = max(noise_seconds, _BURST_BYTES / capacity / 4)
+        noise_seconds = min(noise_seconds, _DELAYED_ACK_SECONDS)
         # A queue divides its link in proportion to each sender's bytes in it: here 1 to 3.
         foreign_seconds = min(self._base_seconds - self.path_seconds, MAX_COMPETING_DELAY_SECONDS)
-        target_seconds = max(TARGET_DELAY_SECONDS, 2 * segment_seconds, foreign_seconds / 3)
+        pair_seconds = min(2 * segment_seconds, _DELAYED_ACK_SECONDS / 2)
+        target_seconds = max(TARGET_DELAY_SECONDS, pair_seconds, foreign_seconds / 3)
         response_seconds = 2 * (self._base_seconds + target_seconds)
         response_seconds += 3 * min(seconds, _MAX_INTERVAL_SECONDS)
         # Tunnels and virtual machines stall. On a fast link, a live part is gone before a new rate
         # could help it, so only a lasting delay counts.
         self._round_trips.append(round_trip_seconds := self._round_trip_seconds)
-        if capacity >= _MIN_FAST_RATE:
+        if capacity >= _MIN_FAST_RATE and self._base_seconds < 2 * MIN_INTERVAL_SECONDS:
             round_trip_seconds = min(self._round_trips)
             response_seconds += 4 * MIN_INTERVAL_SECONDS
         return _Interval(
@@ -178,7 +191,7 @@ class LinkRate:
         if interval.queue_seconds > interval.target_seconds:
             self._excess_seconds += min(interval.seconds, _MAX_INTERVAL_SECONDS)
             self._excess_round_trip = min(self._excess_round_trip, self._round_trip_seconds)
-            if self._excess_seconds < 1.5 * _CYCLE_SECONDS:
+            if self._excess_seconds < _REBASE_SECONDS:
                 return
             self._base_seconds = self._excess_round_trip
         self._excess_seconds, self._excess_round_trip = 0.0, math.inf
@@ -198,21 +211,24 @@ class LinkRate:
         min_rate = max(_compute_min_rate(interval), _KEPT_SHARE * self._mean_rate * is_starved)
         if interval.queue_seconds < interval.target_seconds / 3:
             return self._increase_rate(interval)
-        self._empty_interval_count = 0
+        self._empty_response_count = 0.0
         rate = self._correct_rate(interval)
         if _is_draining(cycle_seconds):
-            rate = min(rate, _DRAIN_GAIN * interval.delivered_rate)
+            gain = max(1 - 2 * interval.queue_seconds / _DRAIN_SECONDS, 0.4)
+            rate = min(rate, min(gain, _DRAIN_GAIN) * interval.delivered_rate)
         return max(rate, min_rate)
 
     def _increase_rate(self, interval: _Interval) -> float:
         """The longer the queue has been empty, the faster the rate rises."""
-        rate, acceleration = self.bytes_per_second, 1.4 ** min(self._empty_interval_count, 30)
-        self._empty_interval_count += 1
-        increase = min(acceleration * interval.target_seconds / interval.response_seconds / 2, 1.0)
+        rate, acceleration = self.bytes_per_second, 4 ** min(self._empty_response_count, 8)
+        response_share = min(interval.seconds / interval.response_seconds, 0.25)
+        self._empty_response_count += response_share
+        increase = 2 * interval.target_seconds / interval.response_seconds  # in one response time
+        increase = min(acceleration * increase * response_share, 1.0)
         # A rate that the connections do not use says nothing about the link.
         increased = (1 + increase) * min(rate, 1.5 * interval.delivered_rate)
-        recovered = min(2 * rate, 0.9 * interval.peak_rate)
-        return max(rate, increased + interval.fairness_rate, recovered)
+        recovered = min(2 * rate, _RECOVERED_SHARE * interval.peak_rate)
+        return max(rate, increased + interval.fairness_rate * response_share, recovered)
 
     def _correct_rate(self, interval: _Interval) -> float:
         """Return the rate that approaches the target."""
@@ -221,11 +237,10 @@ class LinkRate:
             return math.inf
         delivered_rate = interval.delivered_rate
         if interval.capacity_rate >= _MIN_FAST_RATE:
-            if excess_seconds < 0:
-                delivered_rate = max(
-                    delivered_rate, min(self.bytes_per_second, 0.9 * interval.peak_rate)
-                )
-        elif delivered_rate < 0.85 * interval.peak_rate:  # Other traffic has arrived.
+            if excess_seconds < 0:  # A stall has lowered the delivered rate, and left no queue.
+                recovered = min(self.bytes_per_second, _RECOVERED_SHARE * interval.peak_rate)
+                delivered_rate = max(delivered_rate, recovered)
+        elif delivered_rate < _DISPLACED_SHARE * interval.peak_rate:
             excess_seconds += 2 * interval.target_seconds
         gain = max(1 - excess_seconds / interval.response_seconds, 0.5)
         return gain * delivered_rate + interval.fairness_rate

@@ -110,7 +110,9 @@ class StoreBatches:
 
     async def _send_batch(self, member: Member, calls: list[Call[BatchedRequest, None]]) -> None:
         body = msgspec.msgpack.encode([call.argument for call in calls])
-        answer = await self._peers.call_peer(member, "POST", STORE_BATCHES_PATH, chunks=[body])
+        answer = await self._peers.call_peer(
+            member, "POST", STORE_BATCHES_PATH, chunks=[body], is_paced=True
+        )
         messages = msgspec.json.decode(answer, type=list[str | None])
         for call, message in zip(calls, messages, strict=True):
             call.finish(None if message is None else UnavailableError(message))
@@ -121,7 +123,7 @@ class StoreBatches:
         return (
             self._unanswered_bytes[member] < _MAX_UNANSWERED_BYTES
             and peers.get_state(member) is not None
-            and not (peers.is_slow(member) or peers.is_congested())
+            and not peers.is_slow(member)
         )
 
     async def send_request(self, member: Member, item: BatchedRequest, *, is_small: bool) -> None:

@@ -148,7 +148,6 @@ class BlobFetcher:
             or source.group is None
             or (source.group, source.site) != (peers.member.group, peers.member.site)
             or peers.is_slow(source)
-            or peers.is_congested()
         ):
             return missing
         path = SMALL_BLOBS_PATH.format(part_type=self._part_type)

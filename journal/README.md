@@ -208,3 +208,4 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [What releases 0.2.0 to 0.5.0 changed, in full](earlier-releases.md)
 - [The status page](status-page.md)
 - [The console](console.md)
+- [The console's lists of all part types](console-lists.md)

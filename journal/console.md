@@ -14,7 +14,7 @@
 | How does one sign out of Basic? | A URL that always refuses would refuse the next password too | A cookie that causes one refusal, which deletes it |
 | A framework? | A vendored copy or a build step; or the page's 25-line updater by key | The updater. Views are functions from the status, the URL and a cache to elements |
 | Where are 7,200 stations searched? | On the nodes, with paging; or in the browser, from the status | In the browser: a key costs 38 ms. The price is a status of 4.1 MB every 10 s, which a hidden tab does not request |
-| What needs one request for each part type? | A fleet-wide endpoint for each list, across storage groups; or the first 100 and a link | The link. All 3,000 took 39 s |
+| What needs one request for each part type? | A fleet-wide endpoint for each list, across storage groups; or the first 100 and a link | The link. All 3,000 took 39 s. [Since replaced](console-lists.md) |
 | How is the gate shown under `manual`, where it does not run? | Try the promotion, and parse its error; or an endpoint | `GET gate`. The promotion always says whether it overrides, since the default under `auto` is to override |
 | Which version does Promote promote? | The head, which moves during a review | The one in the URL. A bulk decision likewise takes its uploads at the click |
 | Are images shown inline? | That would make the browser request any URL that a station sends | Links only, checked by the station, the node and the page |

@@ -87,7 +87,8 @@ def measure_device(browser, url, device):
         page.goto(f"{url}/#/{view}")
         loads = [time_until_shown(page.reload, "tbody tr") for _ in range(REPETITION_COUNT)]
         print_times(f"{device}, {view}: a reload until its rows", loads)
-        page.wait_for_selector("main:not(:has-text('are loading'))")
+        total_ms = time_until_shown(lambda: None, "output:not(:has-text('at least'))")
+        print(f"{device}, {view}: all part types after another {total_ms / 1000:.1f} s")
         height = page.evaluate("document.documentElement.scrollHeight")
         print(f"{device}, {view}: {page.inner_text('output')}, a page of {height} pixels")
         sorts = ["part-type", "-part-type", "state", "-rows", "-rejected"] * REPETITION_COUNT
@@ -96,9 +97,6 @@ def measure_device(browser, url, device):
         texts = [text[:length] for length in range(len(text) + 1)] * REPETITION_COUNT
         times = [page.evaluate(TIME_ACTION, [None, prefix]) for prefix in texts]
         print_times(f"{device}, {view}: a key in the search", times)
-    if (link := page.get_by_role("link", name="Read all")).count():
-        total_ms = time_until_shown(link.click, "output:not(:has-text('at least'))")
-        print(f"{device}: the silent stations of all part types in {total_ms / 1000:.1f} s")
     page.close()
 
 

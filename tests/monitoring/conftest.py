@@ -5,6 +5,8 @@ import shutil
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+from refbank.testing.waiting import wait_until
+
 expect.set_options(timeout=120_000)
 
 
@@ -48,9 +50,17 @@ class Console:
         expect(self.page.locator("#outcome")).to_contain_text(text)
 
     def assert_fits_every_width(self):
+        """Neither the page nor a table may need horizontal scrolling."""
+        script = """() => [document.documentElement, ...document.querySelectorAll(".scroller")]
+            .every((element) => element.scrollWidth <= element.clientWidth)"""
         for width in (320, 390, 810, 1280):
             self.page.set_viewport_size({"width": width, "height": 800})
-            assert self.page.evaluate("document.documentElement.scrollWidth") <= width
+            wait_until(lambda: self.page.evaluate(script))
+
+    def read_data_time(self):
+        """Return the footer's time in Unix seconds."""
+        script = "e => Date.parse(e.textContent.match(/As of (.*)\\./)[1].replace(/\\s/g, ' '))"
+        return self.page.locator("footer").evaluate(script) / 1000
 
 
 @pytest.fixture(scope="module")

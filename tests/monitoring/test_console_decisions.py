@@ -1,6 +1,7 @@
 """A reviewer completes each job in the console of a real cluster."""
 
 import contextlib
+import email.utils
 import http.server
 import itertools
 import re
@@ -30,6 +31,7 @@ class Bank:
         self.path, self._rng = f"/part-types/{self.name}", np.random.default_rng(0)
         client.create_part_type(self.name, dimension=8, capacity=5000)
         self.first_id = self.publish_rows("p01-s01", self.sample_rows(400))
+        self.hour = int(time.time() // HOUR_SECONDS)
 
     def sample_rows(self, count, gain=1):
         return (gain * self._rng.normal(size=(count, 8))).astype(np.float32)
@@ -54,6 +56,15 @@ class Bank:
     def list_decisions(self):
         entries = self.client.list_audit_entries(self.name)
         return [(entry.action, entry.reason) for entry in entries if entry.author == "a-reviewer"]
+
+    def report_counts(self, station_id, *fail_counts, part_count=1000):
+        """`fail_counts` are those of the last hours. Only the current one is on version 2."""
+        tallies = []
+        for age, count in enumerate(reversed(fail_counts)):
+            counters = (part_count - count, count, *[0] * (COUNTER_COUNT - 2))
+            tallies.append(Tally(self.hour - age, 1, 1 if age else 2, counters))
+        report = StationReport(session_id="a", tallies=TallyBatch(1, tuple(tallies)))
+        self.client.send_station_report(self.name, station_id, report)
 
     def get_stable(self):
         return self.client.get_channel(self.name, "stable")
@@ -124,7 +135,7 @@ def test_a_plants_uploads_are_rejected_on_a_phone(console, page, shared_cluster,
     page.get_by_label("Reason").fill("not divided by 255")
     page.get_by_label("Also retract the 1 contribution").check()
     page.get_by_role("button", name="Reject", exact=True).click()
-    console.wait_for_outcome("Rejected 2 uploads.")
+    console.wait_for_outcome("Retracted 1 contribution. Rejected 2 uploads.")
     assert bank.list_held_ids() == kept_ids
     assert bank.client.get_contribution(bank.name, accepted_id).retraction
     assert not bank.client.get_contribution(bank.name, bank.first_id).retraction
@@ -187,6 +198,81 @@ def test_a_failed_decision_says_so_and_only_its_rest_is_repeated(
     assert paths == [identifiers[index] for index in (0, 1, 1, 2)]
     page.keyboard.press("Escape")
     expect(page.locator("main")).to_contain_text("No upload awaits a review.")
+
+
+@pytest.mark.parametrize("status", [None, 500, 502, 504])
+def test_an_applied_decision_without_a_confirmation_is_not_reported_as_failed(
+    console, page, shared_cluster, bank, status
+):
+    identifiers, routes = [bank.hold_upload("s1")], []
+    page.route("**/rejection", lambda route: routes.append(route))
+    console.sign_in(shared_cluster, f"{bank.path}/held", role="reviewer")
+    console.submit_decision("Reject this upload", "a broken lamp")
+    wait_until(lambda: page.title() and routes)
+    bank.client.reject_contribution(bank.name, identifiers[0], reason="a broken lamp")
+    if status is None:
+        page.keyboard.press("Escape")
+        page.keyboard.press("Escape")
+        expect(page.get_by_role("dialog")).to_have_count(0)
+        routes[0].abort()
+    else:
+        routes[0].fulfill(status=status, body="an error of a proxy")
+        expect(page.get_by_role("dialog")).to_contain_text("The outcome is unknown.")
+        page.get_by_role("button", name="Close").click()
+    console.wait_for_outcome("It may have been applied")
+    assert "It failed" not in page.locator("body").inner_text()
+
+
+def test_closing_the_dialog_stops_a_bulk_decision(console, page, shared_cluster, bank):
+    identifiers, routes = [bank.hold_upload(f"s{index}") for index in range(3)], []
+    page.route("**/rejection", lambda route: route.continue_() if routes else routes.append(route))
+    console.sign_in(shared_cluster, f"{bank.path}/held", role="reviewer")
+    console.submit_decision("Reject these 3 uploads", "a broken lamp")
+    wait_until(lambda: page.title() and routes)
+    page.keyboard.press("Escape")
+    console.wait_for_outcome("Waiting for the outcome of the 1 request already sent")
+    routes[0].continue_()
+    console.wait_for_outcome("1 of 3 requests succeeded. Not sent: 2. Rejected 1 upload.")
+    assert bank.list_held_ids() == identifiers[1:]
+
+
+@pytest.mark.parametrize("verb", ["Approve", "Reject"])
+def test_an_outcome_names_the_uploads_that_a_colleague_has_decided(
+    console, page, shared_cluster, bank, verb
+):
+    identifiers = [bank.hold_upload(f"s{index}") for index in range(3)]
+    console.sign_in(shared_cluster, f"{bank.path}/held", role="reviewer")
+    page.get_by_role("button", name=f"{verb} these 3 uploads").click()
+    decide = getattr(bank.client, f"{verb.lower()}_contribution")
+    decide(bank.name, identifiers[1], reason="a colleague was faster")
+    page.get_by_label("Reason").fill("a new lens")
+    page.get_by_role("button", name=verb, exact=True).click()
+    participle = f"{verb.removesuffix('e')}ed"
+    console.wait_for_outcome(
+        f"{participle} 2 uploads. 1 upload had already been {participle.lower()} by admin"
+    )
+    assert len(bank.list_decisions()) == 2
+
+
+@pytest.mark.parametrize("button", ["Retract…", "Promote version", "Switch to auto"])
+def test_an_outcome_says_that_a_colleague_has_made_the_same_decision(
+    console, page, shared_cluster, bank, button
+):
+    client, name, options = bank.client, bank.name, {"reason": "a colleague was faster"}
+    client.set_promotion_policy(name, "manual")
+    identifier = bank.publish_rows("p04-s02", bank.sample_rows(5))
+    tab, decide, argument = {
+        "Retract…": (f"contributions/{identifier}", client.retract_contribution, identifier),
+        "Promote version": ("release", client.promote_version, bank.version),
+        "Switch to auto": ("release", client.set_promotion_policy, "auto"),
+    }[button]
+    console.sign_in(shared_cluster, f"{bank.path}/{tab}", role="reviewer")
+    page.get_by_role("button", name=button).click()
+    decide(name, argument, **options)
+    page.get_by_label("Reason").fill("complaint 311")
+    page.locator("dialog button").first.click()
+    console.wait_for_outcome("by admin, so the audit log lacks your reason")
+    assert bank.list_decisions() == []
 
 
 def test_a_candidate_is_compared_repaired_and_promoted(console, page, shared_cluster, bank):
@@ -315,24 +401,14 @@ def test_a_suspension_is_shown_beside_the_gate(console, page, shared_cluster, ba
 def test_a_jump_in_rejects_is_traced_to_its_plant_version_and_hour(
     console, page, shared_cluster, bank
 ):
-    def report_counts(station_id, *fail_counts):
-        """Each of the last three hours has 1,000 parts. The last one is on version 2."""
-        tallies = []
-        for age, version, count in zip((2, 1, 0), (1, 1, 2), fail_counts, strict=True):
-            counters = (1000 - count, count, *[0] * (COUNTER_COUNT - 2))
-            tallies.append(Tally(hour - age, 1, version, counters))
-        report = StationReport(session_id="a", tallies=TallyBatch(1, tuple(tallies)))
-        bank.client.send_station_report(bank.name, station_id, report)
-
     def expect_rates(heading, keys, rates):
         table = f"reject rates by {heading.lower()}"
         expect(console.find_cells(table, heading)).to_have_text(keys)
         expect(console.find_cells(table, "Rejected")).to_have_text(rates)
 
-    hour = int(time.time() // HOUR_SECONDS)
     for station_id in ("p01-s01", "p02-s01", "p03-s01"):
-        report_counts(station_id, 20, 20, 20)
-    report_counts("p04-s01", 25, 25, 310)
+        bank.report_counts(station_id, 20, 20, 20)
+    bank.report_counts("p04-s01", 25, 25, 310)
     console.sign_in(shared_cluster, part_types=[bank.name])
     console.find_problems("reject_rate_jump").get_by_role("link").click()
     expect_rates("Version", ["2", "1"], ["31.0%", "2.5%"])
@@ -351,6 +427,60 @@ def test_a_jump_in_rejects_is_traced_to_its_plant_version_and_hour(
     expect(console.find_fact("Parts")).to_have_text("3,000")
     page.get_by_label("Cluster").get_by_role("link", name="Reject rates").click()
     expect_rates("Part type", [bank.name], ["4.5%"])
+
+
+def test_a_rising_plant_and_station_lead_their_tables(console, page, shared_cluster, bank):
+    bank.report_counts("p01-s01", *[60] * 22)
+    bank.report_counts("p02-s01", *[0] * 21, 1, part_count=2)  # Chance explains one reject.
+    bank.report_counts("p04-s01", *[10] * 20, 150, 300)
+    console.sign_in(shared_cluster, part_types=[bank.name])
+    for path, heading, keys in [
+        ("/rejects", "Plant", ["p04", "p01", "p02"]),
+        ("/rejects?period=7d", "Plant", ["p04", "p01", "p02"]),
+        (f"{bank.path}/rejects", "Station", ["p04-s01", "p01-s01", "p02-s01"]),
+    ]:
+        console.open_view("/nodes")
+        expect(page.locator("h1")).to_have_text("Nodes")
+        console.open_view(path)
+        table = f"reject rates by {heading.lower()}"
+        expect(console.find_cells(table, heading)).to_have_text(keys)
+        expect(console.find_cells(table, "Rising")).to_have_text([re.compile("▲ from"), "", ""])
+        expect(console.find_cells(table, "Last 2 hours").nth(1)).to_have_text("6.0%")
+
+
+def test_counts_show_the_time_at_which_they_were_read(console, page, shared_cluster, bank):
+    def advance_status_clock(route):
+        """The node answers as if five minutes had passed."""
+        headers = {"Date": email.utils.formatdate(time.time() + 300, usegmt=True)}
+        route.fulfill(json=status, headers=headers)
+
+    bank.report_counts("p01-s01", 20)
+    console.sign_in(shared_cluster, "/rejects", part_types=[bank.name])
+    rates = console.find_cells("reject rates by plant", "Rejected")
+    expect(rates).to_have_text(["2.0%"])
+    response = page.wait_for_event("response", lambda item: item.url.endswith("/v1/status"))
+    status, routes = response.json(), []
+    page.route("**/verdict-counts?*", lambda r: r.continue_() if routes else routes.append(r))
+    wait_until(lambda: page.title() and routes)
+    stalled_at = time.time()
+    page.route("**/v1/status", advance_status_clock)
+    bank.report_counts("p01-s02", 900)
+    expect(page.locator(".age")).to_contain_text(re.compile(r"Oldest data: .*, \d+ min ago"))
+    assert console.read_data_time() <= stalled_at
+    routes[0].continue_()
+    expect(rates).to_have_text(["46.0%"])
+    expect(page.locator(".age")).to_have_count(0)
+
+
+def test_counts_say_what_they_may_lack(console, page, shared_cluster, bank):
+    errors = {"p01-s01": MARKUP}
+    counts = {"rows": [], "is_partial": True, "restored_at": time.time(), "station_errors": errors}
+    page.route("**/verdict-counts?*", lambda route: route.fulfill(json=counts))
+    console.sign_in(shared_cluster, f"{bank.path}/rejects")
+    view = page.locator("main")
+    for text in ("no majority", "before the restore", f"{bank.name}/p01-s01: {MARKUP}"):
+        expect(view).to_contain_text(text)
+    assert "No station has reported" not in view.inner_text()
 
 
 def test_a_reader_inspects_and_cannot_decide(console, page, shared_cluster, bank):

@@ -2,6 +2,7 @@
 
 import io
 import re
+import time
 
 import msgspec
 import numpy as np
@@ -134,23 +135,15 @@ def test_a_large_fleet_is_searched_sorted_and_linked_by_keyboard(console, page, 
             for number in range(index, 7200, 3000)
         ]
         part_type = door["part_type"] | {"name": f"view-{index}"}
-        return door | {"part_type": part_type, "stations": stations, "published_at": index}
+        return door | {"part_type": part_type, "stations": stations, "version": 0}
 
-    def send_ledger(route):
-        read_names.add(route.request.url.split("/")[-2])
-        route.fulfill(json=[])
-
-    items, read_names = cluster.create_client().get_status().part_types, set()
+    items = cluster.create_client().get_status().part_types
     door = msgspec.to_builtins(next(item for item in items if item.part_type.name == "door"))
     replace_status(page, cluster, part_types=[create_item(index) for index in range(3000)])
-    page.route("**/part-types/view-*/stations", send_ledger)
     console.sign_in(cluster, "/stations")
     stations = console.find_cells("stations", "Station")
     expect(stations).to_have_text([f"s{number}" for number in range(25)])
-    expect(page.locator("main")).to_contain_text("at least 7,200")
-    expect(page.get_by_role("link", name="Read all 3,000")).to_be_visible()
-    expect(page.locator("main")).not_to_contain_text("loading")
-    assert read_names == {f"view-{index}" for index in range(2900, 3000)}
+    expect(page.locator("main")).to_contain_text("7,200 in all")
 
     page.get_by_role("link", name="Rejected").press("Enter")
     expect(stations.first).to_have_text("s4999")
@@ -174,6 +167,98 @@ def test_a_large_fleet_is_searched_sorted_and_linked_by_keyboard(console, page, 
     page.get_by_role("searchbox").fill("view-1234")
     console.click_link("view-1234")
     expect(page.locator("h1")).to_have_text("view-1234")
+
+
+@pytest.fixture
+def part_type_names(page, cluster):
+    """One node reports 150 copies of a part type, each with a held upload."""
+    items = cluster.create_client().get_status().part_types
+    door = msgspec.to_builtins(next(item for item in items if item.part_type.name == "door"))
+    names = [f"view-{index}" for index in range(150)]
+    copies = [door | {"part_type": door["part_type"] | {"name": n}, "held_count": 1} for n in names]
+    replace_status(page, cluster, part_types=copies)
+    return names
+
+
+def create_list_reply(resource, name):
+    upload = {"part_type": name, "contribution_id": name, "station_id": "s1", "row_count": 1}
+    contribution = {"contribution": {"receipt": upload, "withdrawals": []}, "ratio": 2}
+    entry = {"part_type": name, "entry_id": "a", "action": "approval", "description": "a"}
+    counts = {"pass_count": 9, "fail_count": 1, "not_inspected_count": 0}
+    return {
+        "held-contributions": [upload],
+        "stations": [{"station_id": "s1"}],
+        "novel-contributions": {"contributions": [contribution], "partly_withdrawn": []},
+        "audit-entries": [entry],
+        "verdict-counts": {"rows": [counts | {"hour": time.time() // 3600 * 3600, "site": "p01"}]},
+    }[resource]
+
+
+@pytest.mark.parametrize(
+    ("path", "resource", "table"),
+    [
+        ("/held", "held-contributions", "held uploads"),
+        ("/stations", "stations", "stations"),
+        ("/contributions", "novel-contributions", "contributions"),
+        ("/audit", "audit-entries", "audit entries"),
+        ("/rejects", "verdict-counts", "reject rates by part type"),
+    ],
+)
+def test_a_list_covers_all_part_types_and_rereads_few_for_each_status(
+    console, page, cluster, part_type_names, path, resource, table
+):
+    def send_list(route):
+        read_names.append(name := route.request.url.split("/")[-2])
+        route.fulfill(json=create_list_reply(resource, name))
+
+    read_names, urls = [], []
+    page.route(re.compile(f"/part-types/view-[0-9]+/{resource}"), send_list)
+    page.on("request", lambda request: urls.append(request.url))
+    console.sign_in(cluster, path)
+    view = page.locator(f'.table[data-key="{table}"]')
+    expect(view.locator("output")).to_have_text(re.compile(r"^1\d\d in all"))
+    assert set(read_names) == set(part_type_names)
+
+    for _ in range(2):
+        console.wait_for_refreshes()
+    console.open_view("/nodes")
+    expect(page.locator("h1")).to_have_text("Nodes")
+    console.open_view(path)
+    view.get_by_role("searchbox").fill("view-149")
+    expect(console.find_cells(table, "Part type")).to_have_text(["view-149"])
+    budget_count = sum(url.endswith("/v1/status") for url in urls) + 2  # A new view has one too.
+    assert len(read_names) <= len(part_type_names) + 10 * budget_count
+
+
+def test_a_new_cluster_names_its_next_step(console, page, tmp_path):
+    with LocalCluster(tmp_path, 1) as cluster:
+        console.sign_in(cluster)
+        view = page.locator("main")
+        expect(view).to_contain_text(re.compile("Next step: .*refbank part-type create"))
+        cluster.create_client().create_part_type("door", dimension=4)
+        expect(view).to_contain_text("Next step: Connect a station.")
+        console.click_link("Reporting stations")
+        expect(view).to_contain_text("No station has reported or contributed yet.")
+        console.open_view("/")
+        send_report(cluster, "door", "p01-s01")
+        expect(page.locator('[data-key="Reporting stations"] b')).to_have_text("1")
+        assert "Next step" not in view.inner_text()
+
+
+def test_silent_stations_do_not_count_as_reporting_and_others_count_once(console, page, cluster):
+    now, items = time.time(), msgspec.to_builtins(cluster.create_client().get_status().part_types)
+    stations = [{"station_id": f"silent-{index}", "reported_at": now - 300} for index in range(9)]
+    stations += [{"station_id": f"live-{index}", "reported_at": now} for index in range(2)]
+    items = [item | {"stations": stations, "held_count": None} for item in items[:2]]
+    replace_status(page, cluster, part_types=items)
+    console.sign_in(cluster)
+    expect(page.locator('[data-key="Reporting stations"] b')).to_have_text("2")
+    expect(page.locator('[data-key="Uploads to review"] b')).to_have_text("unknown")
+    console.click_link("Reporting stations")
+    expect(page.locator("main")).to_contain_text("2 stations reported in the last 3 minutes")
+    expect(console.find_cells("stations", "Station").first).to_have_text("live-0")
+    console.open_view("/part-types")
+    expect(console.find_cells("part types", "Reporting stations")).to_have_text(["2", "2"])
 
 
 def test_refused_parts_are_a_problem(console, page, tmp_path):
@@ -236,7 +321,7 @@ def test_unknown_problems_are_listed_and_a_refresh_keeps_focus_and_selection(
     assert page.evaluate("getSelection().toString()") == "s4"
 
 
-def test_long_names_and_a_held_upload_fit_on_a_phone(console, page, cluster):
+def test_long_names_and_a_held_upload_fit_every_width(console, page, cluster):
     client, rows = cluster.create_client(), np.random.default_rng(1).normal(size=(100, 4))
     with pytest.raises(HeldForReviewError) as caught:
         client.submit_contribution(LONG_PART_TYPE, 1e4 * rows, station_id="faulty", sequence=1)
@@ -252,6 +337,7 @@ def test_long_names_and_a_held_upload_fit_on_a_phone(console, page, cluster):
             "/part-types": LONG_PART_TYPE,
             "/stations": LONG_STATION_ID,
             "/contributions": LONG_STATION_ID,
+            "/audit": LONG_PART_TYPE,
             prefix: "Version 1",
             f"{prefix}/release": "has no good part",
             f"{prefix}/stations/{LONG_STATION_ID}": "in the bank",
@@ -260,6 +346,8 @@ def test_long_names_and_a_held_upload_fit_on_a_phone(console, page, cluster):
             console.open_view(path)
             expect(page.locator(f'main > [data-key="{path}"]')).to_contain_text(text)
             console.assert_fits_every_width()
+            if path in ("/", "/held"):  # On a desktop, the names wrap within their columns.
+                expect(page.locator("thead")).to_be_visible()
     finally:
         send_report(cluster, LONG_PART_TYPE, LONG_STATION_ID, is_closed=True)
         client.reject_contribution(LONG_PART_TYPE, caught.value.contribution_id, reason="test")
@@ -350,6 +438,29 @@ def test_no_cause_is_claimed_for_a_node_that_has_just_failed(console, page, clus
     finally:
         cluster.start_node(SCORING_NODE)
         cluster.wait_until_ready()
+
+
+def test_without_a_quorum_data_keeps_the_time_of_its_last_read(console, page, cluster):
+    console.sign_in(cluster, "/part-types/door/release")
+    expect(page.locator("main")).to_contain_text("has no good part")
+    try:
+        for index in (1, 2):
+            cluster.kill_node(index)
+        lost_at = time.time()
+        notice = r"channel may be outdated \(as of .*\d:\d\d:\d\d.*\): the cluster has no quorum"
+        expect(page.locator("main")).to_contain_text(re.compile(notice))
+        expect(page.get_by_role("alert")).to_contain_text(re.compile(r"The rest is as of .* ago"))
+        for path in ("/part-types/door/release", "/held", "/part-types"):
+            console.open_view(path)
+            console.wait_for_refreshes()
+            assert console.read_data_time() <= lost_at
+        page.reload()
+        expect(page.locator("footer")).to_contain_text("its age is unknown")
+    finally:
+        for index in (1, 2):
+            cluster.start_node(index)
+        cluster.wait_until_ready()
+    expect(page.locator("footer")).to_contain_text("As of")
 
 
 def test_failures_lead_the_page_and_stale_data_keeps_its_time(console, page, cluster):

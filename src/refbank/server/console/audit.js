@@ -5,7 +5,7 @@ import { computeStartTime, createContributionLink, createPartTypeLink, readChoic
 import { createTruncationNotice } from "./contributions.js";
 import { createBadge } from "./elements.js";
 import { formatKind, formatTime } from "./formats.js";
-import { createWhenLoaded, readEach } from "./resources.js";
+import { createWhenLoaded, formatStatusRevision, readEach } from "./resources.js";
 import { createTable, defineNumber, defineProse, defineText } from "./table.js";
 
 const PERIODS = [
@@ -14,7 +14,7 @@ const PERIODS = [
   ["7d", "Last 7 days"],
   ["all", "All"],
 ];
-const REFRESHES_PER_READ = 6; // for the logs of several part types
+const REFRESHES_PER_READ = 3; // for the logs of several part types
 
 function createDescription(description, { part_type: name }) {
   const pieces = description.split(/contribution_id=([0-9a-f]{32})/);
@@ -25,15 +25,18 @@ export function createAuditList(context, items) {
   const { cache, credential, now, partType, partTypes } = context;
   const { value: period, select } = readChoice(context, "period", "Show", PERIODS);
   const query = { since: computeStartTime(period, now) };
-  const revision = partType ? cache.refreshCount : Math.floor(cache.refreshCount / REFRESHES_PER_READ);
-  const readLog = (path) =>
-    cache.read(`${path} ${period}`, revision, (signal) =>
+  const refreshesPerRead = partType ? 1 : REFRESHES_PER_READ;
+  const readLog = (path, policy) =>
+    cache.read(`${path} ${period}`, { refreshesPerRead, ...policy }, (signal) =>
       fetchPages(path, query, ({ length }) => ({ offset: length }), signal),
     );
   // The cluster's own log has credentials and deleted part types. A limited credential may not read it.
   const own = partType || credential.part_types ? null : readLog("/v1/audit-entries");
   const { results, notices } = readEach(context, items, "Entries", (item) =>
-    readLog(formatApiPath(item.part_type.name, "audit-entries")),
+    readLog(formatApiPath(item.part_type.name, "audit-entries"), {
+      partType: item.part_type.name,
+      revision: formatStatusRevision(item),
+    }),
   );
   const logs = [...results.map(([, log]) => log), ...(own?.value ? [own.value] : [])];
   if (own && (own.error || !own.value)) notices.push(createWhenLoaded(own, "The cluster's own entries", () => null));
@@ -41,6 +44,7 @@ export function createAuditList(context, items) {
   return createTable({
     label: "audit entries",
     searchHint: "Search by person, action, subject or reason",
+    emptyText: "No decision was made in this period.",
     notices: [...notices, ...logs.flatMap(createTruncationNotice)],
     records: [...new Map(logs.flatMap((log) => log.records).map((entry) => [getKey(entry), entry])).values()],
     getKey,

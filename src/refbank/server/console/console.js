@@ -1,10 +1,11 @@
 // Polls the cluster's status, and renders the view that the URL names.
 
-import { ResourceCache, fetchJson, sendRequest } from "./api.js";
+import { fetchJson, sendRequest } from "./api.js";
 import { createAuditList } from "./audit.js";
+import { ResourceCache } from "./cache.js";
 import { createContributionList, createContributionView } from "./contributions.js";
 import { createBadge, createCallout, createElement, createLink, createNote, updateChildren } from "./elements.js";
-import { formatCount, formatDuration, formatTime } from "./formats.js";
+import { createMessage, formatCount, formatDuration, formatTime } from "./formats.js";
 import { createNodeList, createOverview } from "./health.js";
 import { countHeldUploads, createHeldList } from "./held.js";
 import { createPartTypeList, createPartTypeSummary } from "./part-types.js";
@@ -12,8 +13,10 @@ import { createRejectView } from "./rejects.js";
 import { createReleaseView } from "./release.js";
 import { formatHref, formatPartTypeHref, readRoute } from "./routes.js";
 import { createStationList, createStationView } from "./stations.js";
+import { fitTables } from "./table.js";
 
 const REFRESH_SECONDS = 10;
+const MAX_UNMARKED_AGE_SECONDS = 45; // Older data has its time beside the heading too.
 // Responses that arrive within the delay share one rendering. It grows with the cost of the last one.
 const MIN_RENDER_DELAY_MS = 100;
 const RENDER_DELAY_FACTOR = 10;
@@ -41,6 +44,7 @@ const DETAIL_VIEWS = new Map([
 
 const cache = new ResourceCache(scheduleRendering);
 let snapshot = null; // the newest status, with its time on the node's clock and on the browser's
+let quorumAt = null; // the time of the last status with a quorum
 let failure = null; // the error of the last refresh
 let outcome = null; // of the last decision
 let [renderTimer, lastRenderMs, renderedPath] = [null, 0, readRoute().path];
@@ -78,15 +82,50 @@ function createHeader({ segments }) {
   ];
 }
 
-function createFailureNotice() {
+// Without a quorum, the node knows only the versions and policies that it last saw.
+function computeDataTime(oldestValueAt) {
+  return Math.min(oldestValueAt, quorumAt ?? snapshot.now);
+}
+
+function computeAge(time) {
+  return (Date.now() - snapshot.receivedAt) / 1000 + snapshot.now - time;
+}
+
+function describeAge(time) {
+  return `${formatTime(time)}, ${formatDuration(computeAge(time))} ago`;
+}
+
+function createFailureNotice(dataTime) {
   const isRefused = failure.httpStatus === 401;
   const cause = isRefused ? "The token was refused" : "This node gives no status";
   const advice = isRefused
     ? createLink("/?sign-in", "Sign in again")
     : "Retrying. Any other node serves the console too.";
-  const age = snapshot && formatDuration((Date.now() - snapshot.receivedAt) / 1000);
-  const staleness = snapshot && `Everything below is as of ${formatTime(snapshot.now)}, ${age} ago. `;
+  const staleness = snapshot && `Everything below is as of ${describeAge(dataTime)}. `;
   return createCallout("bad", createElement("b", {}, `${cause}: ${failure.message}. `), staleness, advice);
+}
+
+function createQuorumNotice(dataTime) {
+  const state = quorumAt === null ? "may be outdated, by an unknown time" : `is as of ${describeAge(dataTime)}`;
+  const text = `Nodes and problems are current. The rest ${state}.`;
+  return createCallout("bad", createElement("b", {}, "This node reaches no quorum. "), text);
+}
+
+function createAgeNote(dataTime) {
+  const readAgain = () => {
+    cache.invalidate();
+    renderPage();
+  };
+  return createElement(
+    "div",
+    { class: "age", "data-key": "age" },
+    `Oldest data: ${describeAge(dataTime)}`,
+    createElement("button", { onclick: readAgain }, "Read again"),
+  );
+}
+
+function describeDataTime(dataTime) {
+  return quorumAt === null ? "Read without a quorum, so its age is unknown." : `As of ${formatTime(dataTime)}.`;
 }
 
 function createOutcomeNotice() {
@@ -94,15 +133,17 @@ function createOutcomeNotice() {
     outcome = null;
     renderPage();
   };
-  return createCallout(outcome.tone, outcome.text, createElement("button", { onclick: dismissOutcome }, "Dismiss"));
+  const text = createElement("span", {}, createMessage(outcome.text));
+  return createCallout(outcome.tone, text, createElement("button", { onclick: dismissOutcome }, "Dismiss"));
 }
 
-// Without arguments, the decision has failed, and its dialog says so. A part may be applied.
-function reportDecision(tone, text) {
-  outcome = tone && { tone, text };
-  cache.invalidate();
+// `newOutcome` has a `tone` and a `text`, or is null while the dialog shows it. The decision may have
+// changed the part types `names`.
+function reportDecision(newOutcome, names) {
+  outcome = newOutcome;
+  cache.invalidate(names);
   renderPage();
-  refreshStatus();
+  if (names.length > 0) refreshStatus();
 }
 
 // Returns the view's `title`, its `content`, and the `links` that precede or follow its heading.
@@ -148,18 +189,26 @@ function renderPage() {
   renderTimer = null;
   const [route, startedAt] = [readRoute(), performance.now()];
   const isNewView = route.path !== renderedPath;
-  if (isNewView) outcome = null;
+  if (isNewView) {
+    outcome = null;
+    cache.resetBudgets();
+  }
   const { title, parents, content } = tryCreateView(route);
-  cache.finishRendering();
+  const oldestValueAt = cache.finishRendering();
+  const dataTime = snapshot && computeDataTime(oldestValueAt);
+  const lacksQuorum = snapshot?.status.has_quorum === false;
+  const isOld = snapshot && !failure && !lacksQuorum && snapshot.now - dataTime > MAX_UNMARKED_AGE_SECONDS;
   document.title = `${title} · refbank`;
   document.body.classList.toggle("stale", failure !== null);
   updateRegion("header", createHeader(route));
-  updateRegion("failure", failure && createFailureNotice());
+  updateRegion("failure", failure ? createFailureNotice(dataTime) : lacksQuorum && createQuorumNotice(dataTime));
   updateRegion("outcome", outcome && createOutcomeNotice());
-  updateRegion("updated", snapshot && `As of ${formatTime(snapshot.now)}.`);
+  updateRegion("updated", snapshot && describeDataTime(dataTime));
   const breadcrumb = parents && createElement("nav", { "aria-label": "Parents" }, parents);
-  const heading = createElement("h1", { tabindex: -1 }, title);
+  const headingContent = [createElement("h1", { tabindex: -1 }, title), isOld && createAgeNote(dataTime)];
+  const heading = createElement("div", { class: "heading", "data-key": "heading" }, headingContent);
   updateRegion("view", createElement("div", { "data-key": route.path }, breadcrumb, heading, content));
+  fitTables();
   if (isNewView) {
     renderedPath = route.path;
     document.querySelector("h1").focus({ preventScroll: true });
@@ -187,7 +236,8 @@ async function refreshStatus() {
   const result = await fetchSnapshot().catch((error) => error);
   if (requestIndex !== lastRequestIndex) return;
   [snapshot, failure] = result instanceof Error ? [snapshot, result] : [result, null];
-  if (!failure) cache.refreshCount++;
+  if (!failure) cache.recordStatus(snapshot.now, snapshot.status.has_quorum);
+  if (snapshot?.status.has_quorum) quorumAt = snapshot.now;
   refreshTimer = setTimeout(() => document.hidden || refreshStatus(), 1000 * REFRESH_SECONDS);
   renderPage();
 }
@@ -201,6 +251,7 @@ function focusSearch(event) {
 }
 
 addEventListener("hashchange", renderPage);
+addEventListener("resize", fitTables);
 addEventListener("keydown", focusSearch);
 document.addEventListener("visibilitychange", () => document.hidden || refreshStatus());
 renderPage();

@@ -16,6 +16,7 @@ import {
 import { createMessage, formatCount, formatDistance, formatQuantity, formatShare, formatTime } from "./formats.js";
 import { createProblemTable } from "./health.js";
 import { createReviewButtons, readHeldUploads } from "./held.js";
+import { getRetractionRecord } from "./outcomes.js";
 import { createWhenLoaded, readEach, readJson } from "./resources.js";
 import { formatPartTypeHref } from "./routes.js";
 import { createTable, defineNumber, defineText } from "./table.js";
@@ -77,10 +78,11 @@ export function createTruncationNotice({ records, isTruncated }) {
 }
 
 function createRanking(context, items, select) {
+  const limit = context.partType ? 100 : 10;
   const readRanking = ({ part_type: { name }, version }) =>
-    readJson(context, formatApiPath(name, "novel-contributions"), {
+    readJson(context, name, ["novel-contributions"], {
       revision: version,
-      query: { limit: context.partType ? 100 : 10 },
+      query: { limit },
     });
   const { results, notices } = readEach(
     context,
@@ -91,22 +93,22 @@ function createRanking(context, items, select) {
   const rankings = results.map(([, ranking]) => ranking);
   const listRecords = (field) =>
     rankings.flatMap((r) => r[field]).map(({ contribution, ratio }) => ({ ...contribution, ratio }));
-  const [withdrawn, unrankedCount] = [
-    listRecords("partly_withdrawn"),
-    rankings.reduce((count, r) => count + r.unranked_count, 0),
-  ];
+  const [records, withdrawn] = ["contributions", "partly_withdrawn"].map(listRecords);
+  const sumField = (field) => rankings.reduce((count, ranking) => count + ranking[field], 0);
+  const [rankedCount, unrankedCount] = ["ranked_count", "unranked_count"].map(sumField);
+  const scope =
+    `Of the ${formatCount(rankedCount)} ranked contributions of 30 days, the list and its search cover ` +
+    `${context.partType ? "the" : "each part type's"} ${limit} most novel. `;
   const options = {
     searchHint: "Search by station, part type or ID",
     defaultSort: "-Novelty",
+    emptyText: "No contribution of the last 30 days is ranked. Stations contribute the parts that operators approve.",
     notices,
     createTools: () => select,
   };
   return [
-    createContributionTable(context, listRecords("contributions"), options),
-    createNote(
-      !context.partType && "These are each part type's 10 most novel contributions of 30 days. ",
-      NOVELTY_NOTE,
-    ),
+    createContributionTable(context, records, options),
+    createNote(rankedCount > records.length + withdrawn.length && scope, NOVELTY_NOTE),
     unrankedCount > 0 &&
       createNote(`Not ranked: ${formatQuantity(unrankedCount, "contribution")} that joined an empty bank.`),
     withdrawn.length > 0 &&
@@ -127,10 +129,12 @@ function createLedger(context, item, period, select) {
   const query = { station_id: stationId, since: columns.computeStartTime(period, now) };
   const key = `ledger ${partType} ${stationId} ${period}`;
   const published = readEach(context, item.version > 0 ? [item] : [], "Contributions", () =>
-    cache.read(key, item.version, (signal) => fetchContributions(partType, item.version, query, signal)),
+    cache.read(key, { partType, revision: item.version }, (signal) =>
+      fetchContributions(partType, item.version, query, signal),
+    ),
   );
-  const pending = readEach(context, item.pending_count ? [item] : [], "Unpublished contributions", () =>
-    readJson(context, formatApiPath(partType, "pending-contributions")),
+  const pending = readEach(context, item.pending_count !== 0 ? [item] : [], "Unpublished contributions", () =>
+    readJson(context, partType, ["pending-contributions"]),
   );
   const ledger = published.results[0]?.[1] ?? { records: [] };
   const unpublished = (pending.results[0]?.[1] ?? []).filter(
@@ -142,6 +146,7 @@ function createLedger(context, item, period, select) {
   return createContributionTable(context, [...records.values()], {
     searchHint: stationId ? "Search by state or ID" : "Search by station, state or ID",
     defaultSort: "Received",
+    emptyText: "None arrived in this period.",
     notices: [...published.notices, ...pending.notices, ...createTruncationNotice(ledger)],
     createTools: () => select,
   });
@@ -170,9 +175,7 @@ function createImageLink(text) {
 }
 
 function createPartList(context, id) {
-  const approvals = readJson(context, formatApiPath(context.partType, "contributions", id, "approvals"), {
-    revision: 0,
-  });
+  const approvals = readJson(context, context.partType, ["contributions", id, "approvals"], { revision: 0 });
   const createList = (records) =>
     createTable({
       label: "approved parts",
@@ -239,10 +242,16 @@ function createRetraction({ part_type: name, station_id: stationId, contribution
     listSteps: (reason) => [
       {
         key: id,
+        partType: name,
+        wording: {
+          describeOwn: () =>
+            "Retracted. If other stations have sent near copies, the part type will show that as a problem.",
+          describeEarlier: () => "It had already been retracted",
+        },
+        listRecords: (record) => [getRetractionRecord(record)],
         send: () => sendChange("PUT", formatApiPath(name, "contributions", id, "retraction"), { body: { reason } }),
       },
     ],
-    outcome: "Retracted. If other stations have sent near copies, the part type will show that as a problem.",
   };
 }
 
@@ -278,7 +287,8 @@ export function createContributionView(context, [item], id) {
   const path = formatApiPath(context.partType, "contributions", id);
   const fetchUpload = (signal) =>
     fetchJson(path, { signal }).catch((error) => (error.review ? { review: error.review } : Promise.reject(error)));
-  return createWhenLoaded(context.cache.read(path, context.cache.refreshCount, fetchUpload), "The upload", (upload) => {
+  const entry = context.cache.read(path, { partType: context.partType, refreshesPerRead: 1 }, fetchUpload);
+  return createWhenLoaded(entry, "The upload", (upload) => {
     if (!upload.review) return createAcknowledgedUpload(context, upload);
     if (upload.review.state === "held") return createHeldUpload(context, item, id);
     return createSection(

@@ -2,23 +2,21 @@
 
 import { ApiError, LONG_TIMEOUT_SECONDS, fetchJson } from "./api.js";
 import { createCallout, createElement, createNote, createToolbar, updateChildren } from "./elements.js";
-import { createMessage } from "./formats.js";
+import { createMessage, formatQuantity } from "./formats.js";
+import { describeApplied, describeUnfinished } from "./outcomes.js";
 
 const MAX_REASON_LENGTH = 1000;
+const MAX_SHOWN_ERROR_COUNT = 3;
 
 export function sendChange(method, path, options) {
   return fetchJson(path, { method, timeoutSeconds: LONG_TIMEOUT_SECONDS, ...options });
 }
 
-function describeFailure(error) {
-  const isUncertain = error.httpStatus === undefined || error.httpStatus === 503;
-  return [createMessage(error.message), isUncertain && ". It may have been applied, and repeating it is safe."];
-}
-
-// `decision.listSteps(reason, isChecked)` returns functions that each send one request, and
-// `decision.outcome` is shown once all have succeeded. A refused step does not stop the others,
-// unless it has `isPrerequisite`. The dialog stays open, and a repetition sends what remains.
-function openDialog({ credential, reportDecision }, decision) {
+// `decision.listSteps(reason, isChecked)` returns steps that each `send` one request for a `partType`;
+// outcomes.js lists their other fields. A refused step does not stop the others, unless it has
+// `isPrerequisite`. The dialog stays open, and a repetition sends what remains. Closing it stops the
+// steps that are not sent yet, and the page then reports the outcome.
+function openDialog({ credential, now, reportDecision }, decision) {
   const reasonField = createElement("textarea", {
     required: true,
     maxlength: MAX_REASON_LENGTH,
@@ -27,6 +25,7 @@ function openDialog({ credential, reportDecision }, decision) {
   });
   const checkbox = createElement("input", { type: "checkbox", required: decision.option?.isRequired });
   const progress = createElement("div", { role: "alert" });
+  const submitButton = createElement("button", { class: decision.tone }, decision.verb);
   const cancelButton = createElement("button", { type: "button", onclick: () => dialog.close() }, "Cancel");
   const fields = createElement(
     "fieldset",
@@ -34,55 +33,72 @@ function openDialog({ credential, reportDecision }, decision) {
     createElement("label", {}, "Reason", reasonField),
     decision.option && createElement("label", { class: "option" }, checkbox, decision.option.text),
     createNote(`The audit log records it under the name ${credential.subject}.`),
-    createToolbar(createElement("button", { class: decision.tone }, decision.verb), cancelButton),
   );
-  const [completedKeys, replies] = [new Set(), []];
+  // By step key: its `step`, the `reasons` sent, its `reply` or last `error`, and `mayBeApplied`.
+  const attempts = new Map();
+  let unfinishedOutcome = null;
 
-  async function runSteps(steps) {
-    const errors = [];
+  async function runSteps(steps, reason) {
     for (const [index, step] of steps.entries()) {
+      if (!dialog.open) break;
       updateChildren(progress, [
         createNote(steps.length > 1 ? `Sending ${index + 1} of ${steps.length}…` : "Sending…"),
       ]);
+      const previous = attempts.get(step.key);
+      const attempt = { step, reasons: [...(previous?.reasons ?? []), reason] };
+      attempts.set(step.key, attempt);
       try {
-        replies.push(await step.send());
-        completedKeys.add(step.key);
+        attempt.reply = await step.send();
       } catch (error) {
-        if (!(error instanceof ApiError)) throw error;
-        errors.push(error);
+        const isRefusal = error instanceof ApiError && error.isRefusal;
+        Object.assign(attempt, { error, mayBeApplied: !isRefusal || previous?.mayBeApplied });
         if (step.isPrerequisite || ![400, 404, 409].includes(error.httpStatus)) break;
       }
     }
-    return errors;
   }
 
   async function submitDecision(event) {
     event.preventDefault();
     reasonField.value = reasonField.value.trim();
-    if (!reasonField.reportValidity()) return;
+    if (fields.disabled || !reasonField.reportValidity()) return;
     const steps = decision.listSteps(reasonField.value, checkbox.checked);
-    fields.disabled = true;
-    const errors = await runSteps(steps.filter((step) => !completedKeys.has(step.key)));
-    fields.disabled = false;
-    if (errors.length === 0) {
+    const listRemainingSteps = () => steps.filter((step) => !attempts.get(step.key)?.reply);
+    fields.disabled = submitButton.disabled = true;
+    cancelButton.textContent = "Stop";
+    await runSteps(listRemainingSteps(), reasonField.value);
+    const [all, names] = [[...attempts.values()], steps.map((step) => step.partType)];
+    const applied = await describeApplied(all, credential.subject, now);
+    fields.disabled = submitButton.disabled = false;
+    cancelButton.textContent = "Close";
+    const unsentCount = steps.filter((step) => !attempts.has(step.key)).length;
+    const failed = all.filter((attempt) => attempt.error);
+    if (failed.length === 0 && unsentCount === 0) {
+      unfinishedOutcome = null;
       dialog.close();
-      const lacksBackup = replies.flat().some((reply) => reply.is_backed_up === false);
-      const warning = lacksBackup ? " No backup has this decision yet, so a restore would undo it." : "";
-      return reportDecision(lacksBackup ? "warning" : "good", decision.outcome + warning);
+      return reportDecision(applied, names);
     }
-    const heading = steps.length > 1 ? `${completedKeys.size} of ${steps.length} requests succeeded.` : "It failed.";
-    const lines = errors.slice(0, 3).map((error) => createElement("p", {}, describeFailure(error)));
-    const failure = createCallout("bad", createElement("b", {}, heading), lines);
-    updateChildren(progress, [failure]);
-    reportDecision(...(dialog.open ? [] : ["bad", `${decision.title} ${heading} ${errors[0].message}`]));
+    const { tone, heading, lines } = describeUnfinished(all, unsentCount, MAX_SHOWN_ERROR_COUNT);
+    const texts = [applied.text, ...lines].filter(Boolean);
+    const paragraphs = texts.map((text) => createElement("p", {}, createMessage(text)));
+    updateChildren(progress, [createCallout(tone, createElement("b", {}, heading), paragraphs)]);
+    unfinishedOutcome = { tone, text: [decision.title, heading, ...texts].join(" ") };
+    reportDecision(dialog.open ? null : unfinishedOutcome, names);
     cancelButton.focus();
   }
 
+  function handleClose() {
+    dialog.remove();
+    if (fields.disabled) {
+      const sent = `Waiting for the outcome of the ${formatQuantity(attempts.size, "request")} already sent`;
+      reportDecision({ tone: "warning", text: `${decision.title} ${sent}; no further one is sent.` }, []);
+    } else if (unfinishedOutcome) reportDecision(unfinishedOutcome, []);
+  }
+
   const title = createElement("h2", { id: "decision-title" }, decision.title);
-  const form = createElement("form", { onsubmit: submitDecision }, title, decision.createDetails(), progress, fields);
+  const content = [title, decision.createDetails(), progress, fields, createToolbar(submitButton, cancelButton)];
+  const form = createElement("form", { onsubmit: submitDecision }, content);
   const dialog = createElement("dialog", { "aria-labelledby": "decision-title" }, form);
-  dialog.oncancel = (event) => fields.disabled && event.preventDefault();
-  dialog.onclose = () => dialog.remove();
+  dialog.onclose = handleClose;
   document.body.append(dialog);
   dialog.showModal();
 }

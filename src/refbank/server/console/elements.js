@@ -1,6 +1,7 @@
 // Builds and updates elements. Values enter the page only as text nodes, never as markup.
 
 const EVENT_HANDLERS = ["onclick", "oninput", "onkeydown", "onsubmit"];
+const PERSISTENT_ATTRIBUTES = ["open", "data-stacked-width"]; // The user and fitTables set them.
 
 // An attribute that is false, null or undefined is omitted, and so is such a child.
 function fillElement(element, attributes, children) {
@@ -91,7 +92,7 @@ function updateNode(node, source) {
     return;
   }
   for (const name of node.getAttributeNames()) {
-    if (name !== "open" && !source.hasAttribute(name)) node.removeAttribute(name);
+    if (!PERSISTENT_ATTRIBUTES.includes(name) && !source.hasAttribute(name)) node.removeAttribute(name);
   }
   for (const { name, value } of source.attributes) {
     if (node.getAttribute(name) !== value) node.setAttribute(name, value);

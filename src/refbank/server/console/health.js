@@ -7,6 +7,8 @@ import { countHeldUploads } from "./held.js";
 import { formatHref, formatPartTypeHref } from "./routes.js";
 import { createTable, defineNumber, defineProse, defineText } from "./table.js";
 
+export const REPORT_LIMIT_SECONDS = 180; // A station reports every minute.
+
 // The tab of a part type on which a kind of problem is resolved.
 const PROBLEM_TABS = new Map([
   ["uploads_held", "held"],
@@ -19,6 +21,23 @@ const CLUSTER_KIND_PATTERN = /^(no_quorum|quorum_|group_|backup_|metadata_)/;
 
 export function listKinds(problems) {
   return [...new Set((problems ?? []).map((problem) => formatKind(problem.kind)))].join(", ");
+}
+
+export function hasRecentReport(station, now) {
+  return now - station.reported_at <= REPORT_LIMIT_SECONDS;
+}
+
+// A station counts once, also if it inspects several part types.
+export function countReportingStations(items, now) {
+  const reporting = items.flatMap((item) => item.stations).filter((station) => hasRecentReport(station, now));
+  return new Set(reporting.map((station) => station.station_id)).size;
+}
+
+// One storage node keeps each part type's reports. Returns the IDs of those that the status lacks.
+export function listSilentCollectors({ status, problems }) {
+  const isSilent = (id) =>
+    problems.get(id)?.some((problem) => ["node_down", "node_not_reporting"].includes(problem.kind));
+  return status.nodes.flatMap(({ member }) => (member.group ? member.node_id : [])).filter(isSilent);
 }
 
 // A subject is a node, "A->B", a part type, or a pair such as "part type/station".
@@ -71,11 +90,27 @@ function createTile(href, label, value, tone) {
   return createElement("a", attributes, createElement("b", {}, value), createElement("span", {}, label));
 }
 
+// Returns what a new cluster needs next, or null once a station has reported or contributed.
+function describeNextStep(context, items) {
+  if (items.length === 0) {
+    return context.credential.part_types
+      ? "None of this token's part types exists. Ask an administrator to create one, or for another token."
+      : "An administrator creates a part type, with `refbank part-type create NAME --dimension N`, and then connects a station.";
+  }
+  const isInUse = items.some((item) => item.version > 0 || item.stations.length > 0);
+  return isInUse || listSilentCollectors(context).length > 0
+    ? null
+    : "Connect a station. An administrator creates its token with `refbank credential create STATION_ID`. The good parts that it approves then fill the bank.";
+}
+
 export function createOverview(context, items) {
   const { problems, nodes, has_quorum: hasQuorum } = context.status;
   const heldCount = countHeldUploads(items);
+  const isHeldCountKnown = hasQuorum && items.every((item) => item.held_count !== null);
+  const nextStep = hasQuorum && describeNextStep(context, items);
   const behindCount = items.filter((item) => (item.stable_version ?? item.version) < item.version).length;
-  const stationCount = items.reduce((count, item) => count + item.stations.length, 0);
+  const stationCount = formatCount(countReportingStations(items, context.now));
+  const stationText = listSilentCollectors(context).length > 0 ? `at least ${stationCount}` : stationCount;
   const liveCount = nodes.filter((node) => node.live).length;
   const [tone, summary] = context.isStale
     ? ["bad", "Health unknown"]
@@ -85,12 +120,18 @@ export function createOverview(context, items) {
   const behindHref = formatHref(["part-types"], { sort: "-unpromoted" });
   return [
     createCallout(tone, createElement("h2", { id: "summary", "aria-live": "polite" }, summary)),
+    nextStep && createCallout("neutral", createElement("b", {}, "Next step: "), createMessage(nextStep)),
     createElement(
       "div",
       { class: "tiles", "data-key": "tiles" },
-      createTile("#/held", "Uploads to review", hasQuorum ? formatCount(heldCount) : "unknown", heldCount && "warning"),
+      createTile(
+        "#/held",
+        "Uploads to review",
+        isHeldCountKnown ? formatCount(heldCount) : "unknown",
+        heldCount && "warning",
+      ),
       createTile(behindHref, "Part types to promote", formatCount(behindCount), behindCount && "warning"),
-      createTile(formatHref(["stations"], { sort: "-rejected" }), "Reporting stations", formatCount(stationCount)),
+      createTile(formatHref(["stations"], { sort: "reported" }), "Reporting stations", stationText),
       createTile("#/nodes", "Nodes up", `${liveCount} of ${nodes.length}`, liveCount < nodes.length && "bad"),
     ),
     problems.length > 0 && createProblemTable(context, problems),

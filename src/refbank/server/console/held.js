@@ -5,11 +5,13 @@ import { CONTRIBUTION_COLUMN, PART_TYPE_COLUMN, STATION_COLUMN, defineAge } from
 import { createDecisionButton, sendChange } from "./decisions.js";
 import { createElement } from "./elements.js";
 import { createMessage, formatQuantity } from "./formats.js";
-import { readEach, readJson } from "./resources.js";
+import { defineWording, getRetractionRecord } from "./outcomes.js";
+import { formatStatusRevision, readEach, readJson } from "./resources.js";
 import { replaceParameters } from "./routes.js";
 import { createTable, defineNumber, defineProse } from "./table.js";
 
 const WAITING_LIMIT_SECONDS = 900; // as in deploy/alerts.yml
+const RETRACTION_WORDING = defineWording("retracted", "contribution");
 
 // The uploads that matched when the reviewer last opened, searched, sorted or paged the list.
 let selectedIds = new Set();
@@ -19,8 +21,9 @@ export function countHeldUploads(items) {
   return items.reduce((count, item) => count + (item.held_count ?? 0), 0);
 }
 
-export function readHeldUploads(context, { part_type: { name } }) {
-  return readJson(context, formatApiPath(name, "held-contributions"));
+export function readHeldUploads(context, item) {
+  const options = { revision: formatStatusRevision(item), refreshesPerRead: 1 };
+  return readJson(context, item.part_type.name, ["held-contributions"], options);
 }
 
 function createScope(uploads, consequence) {
@@ -33,12 +36,25 @@ function createScope(uploads, consequence) {
   ];
 }
 
-function listUploadSteps(uploads, resource, options) {
+function listUploadSteps(uploads, resource, options, outcome) {
   return uploads.map(({ part_type: name, contribution_id: id }) => ({
     key: id,
+    partType: name,
     send: () => sendChange("PUT", formatApiPath(name, "contributions", id, resource), options),
+    ...outcome,
   }));
 }
+
+const APPROVAL_OUTCOME = {
+  wording: defineWording("approved", "upload"),
+  listRecords: async ({ part_type: name, contribution_id: id }, readEntries) => [
+    (await readEntries(name, "approval")).findLast((entry) => entry.description.includes(id)),
+  ],
+};
+const REJECTION_OUTCOME = {
+  wording: defineWording("rejected", "upload"),
+  listRecords: ({ rejection }) => [{ author: rejection.rejected_by, reason: rejection.reason }],
+};
 
 function createApproval(uploads) {
   const subject = formatQuantity(uploads.length, "upload");
@@ -48,8 +64,7 @@ function createApproval(uploads) {
     title: `Approve ${subject}?`,
     verb: "Approve",
     createDetails: () => createScope(uploads, consequence),
-    listSteps: (reason) => listUploadSteps(uploads, "approval", { query: { reason } }),
-    outcome: `Approved ${subject}.`,
+    listSteps: (reason) => listUploadSteps(uploads, "approval", { query: { reason } }, APPROVAL_OUTCOME),
   };
 }
 
@@ -65,7 +80,10 @@ function createRejection(uploads) {
   const listRetractionSteps = (reason) =>
     recentIds.map(([name, ids]) => ({
       key: `retractions of ${name}`,
+      partType: name,
       isPrerequisite: true,
+      wording: RETRACTION_WORDING,
+      listRecords: (records) => records.map(getRetractionRecord),
       send: () => sendChange("POST", formatApiPath(name, "retractions"), { body: { reason, contribution_ids: ids } }),
     }));
   return {
@@ -75,9 +93,8 @@ function createRejection(uploads) {
     option: recentCount > 0 && { text: `Also retract ${recent}, which may have the same fault` },
     listSteps: (reason, retractsRecent) => [
       ...(retractsRecent ? listRetractionSteps(reason) : []),
-      ...listUploadSteps(uploads, "rejection", { body: { reason } }),
+      ...listUploadSteps(uploads, "rejection", { body: { reason } }, REJECTION_OUTCOME),
     ],
-    outcome: `Rejected ${subject}.`,
   };
 }
 

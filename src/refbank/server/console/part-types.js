@@ -1,11 +1,10 @@
 // The list of part types, and the summary of one.
 
-import { formatApiPath } from "./api.js";
 import { createLineChart } from "./charts.js";
 import { defineAge } from "./columns.js";
 import { createColumns, createFacts, createFlagged, createLink, createSection } from "./elements.js";
 import { createAge, formatCount, formatDistance, formatDuration, formatTime } from "./formats.js";
-import { createProblemTable, defineStateColumn, listKinds } from "./health.js";
+import { countReportingStations, createProblemTable, defineStateColumn, listKinds } from "./health.js";
 import { createWhenLoaded, readJson } from "./resources.js";
 import { formatPartTypeHref } from "./routes.js";
 import { createTable, defineNumber, defineText } from "./table.js";
@@ -17,7 +16,7 @@ export function getStableVersion(item) {
 }
 
 export function readManifests(context, item) {
-  return readJson(context, formatApiPath(item.part_type.name, "versions"), { revision: item.version });
+  return readJson(context, item.part_type.name, ["versions"], { revision: item.version });
 }
 
 export function createPartTypeList({ status, now }, items) {
@@ -48,7 +47,7 @@ export function createPartTypeList({ status, now }, items) {
       Stable: defineNumber((r) => getStableVersion(r) || null, String),
       Unpromoted: defineNumber((r) => r.version - getStableVersion(r) || null, linkTo(["release"])),
       Held: defineNumber((r) => r.held_count || null, linkTo(["held"])),
-      Stations: defineNumber((r) => r.stations.length || null, linkTo(["stations"])),
+      "Reporting stations": defineNumber((r) => countReportingStations([r], now) || null, linkTo(["stations"])),
       Rows: defineNumber((r) => r.row_count),
       Published: defineAge((r) => r.published_at, now),
     },

@@ -1,22 +1,20 @@
 // Reject rates by hour, plant, version, station and part type, from the stations' verdict counts.
 
-import { LONG_TIMEOUT_SECONDS, fetchJson, formatApiPath } from "./api.js";
 import { createBar, createColumnChart } from "./charts.js";
 import { computeStartTime, createStationLink, readChoice } from "./columns.js";
 import {
-  createCallout,
-  createColumns,
   createElement,
   createFacts,
+  createFlagged,
   createLink,
   createNote,
   createSection,
   createToolbar,
 } from "./elements.js";
-import { formatCount, formatHour, formatShare, formatTime } from "./formats.js";
-import { readEach } from "./resources.js";
+import { formatCount, formatHour, formatShare } from "./formats.js";
 import { formatChangedHref, formatHref } from "./routes.js";
 import { createTable, defineNumber, defineText } from "./table.js";
+import { HOUR_SECONDS, readCounts } from "./verdict-counts.js";
 
 const PERIODS = [
   ["24h", "Last 24 hours"],
@@ -24,9 +22,10 @@ const PERIODS = [
   ["30d", "Last 30 days"],
   ["90d", "Last 90 days"],
 ];
-const HOUR_SECONDS = 3600;
 const MAX_COLUMN_COUNT = 170; // Beyond it, neighboring hours or versions share a column.
-const REFRESHES_PER_READ = { one: 3, all: 30 }; // by the number of part types
+// A reject rate is rising if the last two hours exceed the earlier ones by this factor, and by this
+// many standard errors. The latter keeps chance out of a table with thousands of rows.
+const [MIN_RISE_FACTOR, MIN_RISE_Z_SCORE] = [1.5, 4];
 
 function sumCounts(rows) {
   const sum = (field) => rows.reduce((count, row) => count + row[field], 0);
@@ -46,9 +45,25 @@ function groupCounts(rows, field) {
   return [...Map.groupBy(rows, (row) => row[field])].map(([key, group]) => ({ key, rows: group, ...sumCounts(group) }));
 }
 
-function createRateTable(heading, groups, keyColumn, defaultSort = "-Rejected") {
+// Returns by how much the rate of `recent` exceeds that of the rest of `total`, or null if it is not rising.
+function computeRise(total, recent) {
+  const earlierCount = total.judgedCount - recent.judgedCount;
+  if (recent.judgedCount === 0 || earlierCount <= 0) return null;
+  const earlierRate = Math.max(total.failCount - recent.failCount, 0) / earlierCount;
+  const variance = total.rejectRate * (1 - total.rejectRate) * (1 / earlierCount + 1 / recent.judgedCount);
+  const rise = recent.rejectRate - earlierRate;
+  const isRising = recent.rejectRate > MIN_RISE_FACTOR * earlierRate && rise > MIN_RISE_Z_SCORE * Math.sqrt(variance);
+  return isRising ? rise : null;
+}
+
+// Groups may have a `recentRate` and a `rise`.
+function createRateTable(heading, groups, keyColumn, defaultSort) {
   const maxRate = groups.reduce((rate, group) => Math.max(rate, group.rejectRate ?? 0), 0);
   const label = heading.toLowerCase();
+  const riseColumn = defineNumber(
+    (group) => group.rise,
+    (rise, group) => createFlagged(`▲ from ${formatShare(Math.max(group.recentRate - rise, 0))}`, true),
+  );
   return createTable({
     label: `reject rates by ${label}`,
     prefix: `${label.replace(" ", "-")}-`,
@@ -61,10 +76,22 @@ function createRateTable(heading, groups, keyColumn, defaultSort = "-Rejected") 
         (group) => group.rejectRate,
         (rate) => [formatShare(rate), createBar(rate / (maxRate || 1))],
       ),
+      "Last 2 hours": defineNumber((group) => group.recentRate, formatShare),
+      Rising: { ...riseColumn, getRank: (group) => (group.rise ? 1 + group.rise : group.rejectRate) },
       Parts: defineNumber((group) => group.partCount),
       "Not inspected": defineNumber((group) => group.uninspectedShare, formatShare),
     },
   });
+}
+
+// Those whose rate is rising come first.
+function createTrendTable(heading, counts, field, keyColumn) {
+  const recentGroups = new Map(groupCounts(counts.listRecentRows(field), field).map((group) => [group.key, group]));
+  const groups = groupCounts(counts.listRows(field), field).map((group) => {
+    const recent = recentGroups.get(group.key) ?? sumCounts([]);
+    return { ...group, recentRate: recent.rejectRate, rise: computeRise(group, recent) };
+  });
+  return createRateTable(heading, groups, keyColumn, groups.some((group) => group.rise) ? "-Rising" : "-Rejected");
 }
 
 // `slots` holds the groups in order, also empty ones. `formatKey` names one.
@@ -96,7 +123,7 @@ function createRateChart(heading, slots, formatKey, keyColumn) {
 
 function createHourChart(rows, since, now) {
   const groups = new Map(groupCounts(rows, "hour").map((group) => [group.key, group]));
-  const first = Math.floor(since / HOUR_SECONDS) * HOUR_SECONDS;
+  const first = Math.min(Math.floor(since / HOUR_SECONDS) * HOUR_SECONDS, ...groups.keys()); // Rows may be older.
   const last = Math.max(now, ...groups.keys()); // A station's clock may be ahead.
   const hours = Array.from(
     { length: Math.floor((last - first) / HOUR_SECONDS) + 1 },
@@ -124,48 +151,17 @@ function createVersionChart(rows) {
   return createRateChart("Version", slots, (version) => `Version ${version}`, keyColumn);
 }
 
-function createPlantTable(rows) {
-  const createPlant = (text, { key }) => (key === null ? text : createLink(formatChangedHref({ plant: key }), text));
-  return createRateTable(
-    "Plant",
-    groupCounts(rows, "site"),
-    defineText((group) => group.key ?? "not named", createPlant),
-  );
+function createPlantLink(text, { key }) {
+  return key === null ? text : createLink(formatChangedHref({ plant: key }), text);
 }
 
 export function createRejectView(context, items) {
-  const { cache, now, parameters, partType, stationId } = context;
+  const { now, parameters, partType, stationId } = context;
   const { value: period, select } = readChoice(context, "period", "Show", PERIODS);
   const filters = { site: parameters.plant, version: partType && parameters.version, station_id: stationId };
-  const since = computeStartTime(period, now);
-  const fields = stationId
-    ? ["hour", "version"]
-    : partType
-      ? ["hour", "version", "site", "station_id"]
-      : ["hour", "site"];
-  const fetchCounts = async (name, signal) => {
-    const counts = {};
-    for (const field of fields) {
-      const options = {
-        query: { ...filters, since, until: now + HOUR_SECONDS, group_by: field },
-        signal,
-        timeoutSeconds: LONG_TIMEOUT_SECONDS,
-      };
-      counts[field] = await fetchJson(formatApiPath(name, "verdict-counts"), options);
-    }
-    return counts;
-  };
-  const revision = Math.floor(cache.refreshCount / REFRESHES_PER_READ[partType ? "one" : "all"]);
-  const { results, notices } = readEach(context, items, "Verdicts", ({ part_type: { name } }) =>
-    cache.read(`counts ${name} ${period} ${JSON.stringify(filters)}`, revision, (signal) => fetchCounts(name, signal)),
-  );
-  const listRows = (field) =>
-    results.flatMap(([item, counts]) => counts[field].rows.map((row) => ({ ...row, part_type: item.part_type.name })));
-  const detailsSince = Math.max(
-    0,
-    ...results.flatMap(([, counts]) => fields.map((field) => counts[field].details_since ?? 0)),
-  );
-  const total = sumCounts(listRows("hour"));
+  const fields = stationId ? ["version"] : partType ? ["version", "site", "station_id"] : ["site", "part_type"];
+  const counts = readCounts(context, items, { period, fields, filters });
+  const [notices, total] = [counts.notices, sumCounts(counts.hourRows)];
 
   const createFilter = (name, text) =>
     createElement(
@@ -187,40 +183,26 @@ export function createRejectView(context, items) {
       filters.version && createFilter("version", `Version ${filters.version}`),
     ),
     notices,
-    detailsSince > 0 &&
-      createCallout(
-        "warning",
-        `Before ${formatTime(detailsSince)}, the counts by version, plant or station are incomplete.`,
-      ),
     total.partCount > 0
-      ? [facts, createHourChart(listRows("hour"), since, now)]
+      ? [facts, createHourChart(counts.hourRows, computeStartTime(period, now), now)]
       : notices.length === 0 && createNote("No station has reported a verdict for this period."),
   );
   if (total.partCount === 0) return hours;
 
-  const createSectionFor = (field, heading, create) =>
-    fields.includes(field) && createSection(`Rejects by ${heading}`, create(listRows(field)));
+  const createTrendSection = (field, heading, getText, createCell) =>
+    fields.includes(field) &&
+    createSection(
+      `Rejects by ${heading.toLowerCase()}`,
+      createTrendTable(heading, counts, field, defineText(getText, createCell)),
+    );
   const createPartTypeLink = (name) =>
     createLink(formatHref(["part-types", name, "rejects"], { period: parameters.period, plant: filters.site }), name);
-  const stationColumn = defineText(
-    (group) => group.key,
-    (id) => createStationLink(partType, id),
-  );
-  const partTypeTable = () =>
-    createRateTable(
-      "Part type",
-      groupCounts(listRows("hour"), "part_type"),
-      defineText((group) => group.key, createPartTypeLink),
-    );
+  const getKey = (group) => group.key;
   return [
     hours,
-    createSectionFor("version", "version", createVersionChart),
-    createColumns(
-      createSectionFor("site", "plant", createPlantTable),
-      createSectionFor("station_id", "station", (rows) =>
-        createRateTable("Station", groupCounts(rows, "station_id"), stationColumn),
-      ),
-      !partType && createSection("Rejects by part type", partTypeTable()),
-    ),
+    fields.includes("version") && createSection("Rejects by version", createVersionChart(counts.listRows("version"))),
+    createTrendSection("site", "Plant", (group) => group.key ?? "not named", createPlantLink),
+    createTrendSection("station_id", "Station", getKey, (id) => createStationLink(partType, id)),
+    createTrendSection("part_type", "Part type", getKey, createPartTypeLink),
   ];
 }

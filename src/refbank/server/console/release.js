@@ -37,10 +37,15 @@ function createPolicyChange(channel, policy) {
     listSteps: (reason) => [
       {
         key: policy,
+        partType: channel.part_type,
+        wording: {
+          describeOwn: () => `The policy is ${policy}.`,
+          describeEarlier: () => `The policy is ${policy}. It had already been set`,
+        },
+        listRecords: async (_, readEntries) => [(await readEntries(channel.part_type, "promotion_policy")).at(-1)],
         send: () => sendChange("PUT", path, { body: { policy, reason, policy_revision: channel.policy_revision } }),
       },
     ],
-    outcome: `The policy is ${policy}.`,
   };
 }
 
@@ -70,8 +75,22 @@ function createPromotion({ part_type: name, version: stableVersion }, version, g
         createCallout("bad", "These defects would pass inspection:", createElement("ul", {}, defects.map(createItem))),
     ],
     option: defects.length > 0 && { text: "Override the gate: I accept that these defects pass", isRequired: true },
-    listSteps: (reason, overridesGate) => [{ key: version, send: () => sendPromotion(reason, overridesGate) }],
-    outcome: `Version ${version} of ${name} is promoted.`,
+    listSteps: (reason, overridesGate) => [
+      {
+        key: version,
+        partType: name,
+        send: () => sendPromotion(reason, overridesGate),
+        wording: {
+          describeOwn: () => `Version ${version} of ${name} is promoted.`,
+          describeEarlier: () => `Version ${version} of ${name}, or a later one, had already been promoted`,
+        },
+        listRecords: async (reply, readEntries) => [
+          reply.version === version
+            ? { author: reply.promoted_by, reason: reply.reason }
+            : (await readEntries(name, "promotion")).at(-1),
+        ],
+      },
+    ],
   };
 }
 
@@ -221,7 +240,7 @@ function createChangedParts(report) {
 // `revision` changes with the evaluation set. Without a candidate, `version` is `stableVersion`.
 function createEvaluation(context, stableVersion, version, revision) {
   const query = { version, baseline_version: version > stableVersion ? stableVersion : null };
-  const entry = readJson(context, formatApiPath(context.partType, "evaluation"), {
+  const entry = readJson(context, context.partType, ["evaluation"], {
     query,
     revision,
     timeoutSeconds: LONG_TIMEOUT_SECONDS,
@@ -241,11 +260,11 @@ function createEvaluation(context, stableVersion, version, revision) {
 
 function createAddedContributions(context, stableVersion, version) {
   const { cache, partType } = context;
-  const manifest = readJson(context, formatApiPath(partType, "versions", stableVersion, "manifest"), { revision: 0 });
+  const manifest = readJson(context, partType, ["versions", stableVersion, "manifest"], { revision: 0 });
   return createWhenLoaded(manifest, "The manifest of stable", ({ vector_count: vectorCount }) => {
     const load = (signal) => fetchContributions(partType, version, { after_vector_id: vectorCount - 1 }, signal);
     return createWhenLoaded(
-      cache.read(`added ${partType} ${stableVersion} ${version}`, 0, load),
+      cache.read(`added ${partType} ${stableVersion} ${version}`, { partType }, load),
       "The contributions",
       (ledger) =>
         createContributionTable(
@@ -327,15 +346,14 @@ function createRelease(context, item, channel) {
   );
   if (channel.version === 0) return stable;
 
-  const parts = readJson(context, formatApiPath(partType, "evaluation-parts"));
+  const parts = readJson(context, partType, ["evaluation-parts"]);
   const setRevision = parts.value && `${parts.value.length} ${Math.max(...parts.value.map((part) => part.added_at))}`;
   const gateOptions = {
     query: { version },
     revision: `${channel.version} ${channel.head_version} ${channel.gate_revision} ${setRevision}`,
     timeoutSeconds: LONG_TIMEOUT_SECONDS,
   };
-  const gate =
-    hasCandidate && (parts.value || parts.error ? readJson(context, formatApiPath(partType, "gate"), gateOptions) : {});
+  const gate = hasCandidate && (parts.value || parts.error ? readJson(context, partType, ["gate"], gateOptions) : {});
   const evaluation = createWhenLoaded(parts, "The evaluation set", (records) =>
     records.some((part) => part.label === "good")
       ? createEvaluation(context, channel.version, version, setRevision)
@@ -362,6 +380,6 @@ function createRelease(context, item, channel) {
 }
 
 export function createReleaseView(context, [item]) {
-  const channel = readJson(context, formatApiPath(context.partType, "channels", "stable"));
+  const channel = readJson(context, context.partType, ["channels", "stable"]);
   return createWhenLoaded(channel, "The stable channel", (value) => createRelease(context, item, value));
 }

@@ -1,49 +1,61 @@
-// Reads for views, with notices that keep an incomplete list from passing for the whole.
+// Reads for views, with notices that keep an incomplete or outdated list from passing for the whole.
 //
 // Every view takes a `context`: the cluster's `status`, its time `now`, the caller's `credential`,
 // `partTypes` by name, `problems` by subject, the URL's `parameters` and the `cache`.
 
-import { fetchJson } from "./api.js";
-import { createCallout, createLink, createNote } from "./elements.js";
-import { createMessage, formatCount, formatNames } from "./formats.js";
-import { formatChangedHref } from "./routes.js";
+import { fetchJson, formatApiPath } from "./api.js";
+import { createCallout, createNote } from "./elements.js";
+import { createMessage, formatNames, formatTime } from "./formats.js";
 
-const MAX_PART_TYPE_COUNT = 100; // Each costs a request, so the user must ask for more.
-
-// Without `revision`, the resource is read again at each refresh.
-export function readJson({ cache }, path, { revision = cache.refreshCount, ...options } = {}) {
-  const key = `${path} ${JSON.stringify(options.query ?? {})}`;
-  return cache.read(key, revision, (signal) => fetchJson(path, { ...options, signal }));
+// Without `revision`, the resource is read again at each refresh. See ResourceCache.read.
+export function readJson({ cache }, partType, segments, options = {}) {
+  const { revision, refreshesPerRead = revision === undefined ? 1 : Infinity, query, timeoutSeconds } = options;
+  const path = formatApiPath(partType, ...segments);
+  return cache.read(`${path} ${JSON.stringify(query ?? {})}`, { partType, revision, refreshesPerRead }, (signal) =>
+    fetchJson(path, { query, timeoutSeconds, signal }),
+  );
 }
 
-export function createWhenLoaded({ value, error }, subject, createContent) {
-  const state = value === undefined ? "could not be read" : "may be outdated";
+// It changes with most of a part type's decisions, so that their lists are read before the others.
+export function formatStatusRevision(item) {
+  const fields = ["version", "stable_version", "promotion_policy", "held_count", "oldest_held_at"];
+  return fields.map((field) => item[field]).join(" ");
+}
+
+function describeOutdated(entries) {
+  const currentAt = entries.reduce((time, entry) => Math.min(time, entry.currentAt), Infinity);
+  return `may be outdated (as of ${formatTime(currentAt)})`;
+}
+
+export function createWhenLoaded(entry, subject, createContent) {
+  const { value, error } = entry;
+  const state = value === undefined ? "could not be read" : describeOutdated([entry]);
   const notice = error && createCallout("bad", `${subject} ${state}: `, createMessage(error.message));
   return value === undefined ? (notice ?? createNote("Loading…")) : [notice, createContent(value)];
 }
 
-function describeState({ value, error }, hasQuorum) {
-  if (value !== undefined) return error ? "may be outdated" : null;
-  return error || !hasQuorum ? "are unknown" : "are loading";
+function getState({ value, error }, hasQuorum) {
+  if (value !== undefined) return error ? "outdated" : "current";
+  return error || !hasQuorum ? "unknown" : "loading";
 }
 
-// Calls `read` for each part type in `items`. Returns the [item, value] pairs that have arrived.
-export function readEach({ status, parameters }, items, subject, read) {
-  const notices = [];
-  if (items.length > MAX_PART_TYPE_COUNT && parameters.read !== "all") {
-    const link = createLink(formatChangedHref({ read: "all" }), `Read all ${formatCount(items.length)}`);
-    const text = `${subject} are listed for the ${MAX_PART_TYPE_COUNT} part types with the newest versions. `;
-    notices.push(createCallout("neutral", text, link));
-    items = items.toSorted((a, b) => b.published_at - a.published_at).slice(0, MAX_PART_TYPE_COUNT);
-  }
-  const entries = items.map((item) => [item, read(item)]);
-  for (const [state, group] of Map.groupBy(entries, ([, entry]) => describeState(entry, status.has_quorum))) {
-    if (state === null) continue;
-    const text = `${subject} of ${formatNames(group.map(([item]) => item.part_type.name))} ${state}`;
-    const cause = status.has_quorum ? `: ${group[0][1].error?.message}` : " without a quorum.";
-    notices.push(state === "are loading" ? createNote(`${text}…`) : createCallout("bad", text, createMessage(cause)));
-  }
+function compareActivity(a, b) {
+  return b.stations.length - a.stations.length || b.published_at - a.published_at;
+}
+
+// Calls `read` for each part type in `items`, the most active first. Returns the [item, value] pairs
+// that have arrived.
+export function readEach({ status }, items, subject, read) {
+  const entries = items.toSorted(compareActivity).map((item) => [item, read(item)]);
+  const groups = Map.groupBy(entries, ([, entry]) => getState(entry, status.has_quorum));
+  groups.delete("current");
+  const notices = [...groups].map(([state, group]) => {
+    const text = `${subject} of ${formatNames(group.map(([item]) => item.part_type.name))}`;
+    if (state === "loading") return createNote(`${text} are loading…`);
+    const description = state === "unknown" ? "are unknown" : describeOutdated(group.map(([, entry]) => entry));
+    const cause = status.has_quorum ? `: ${group[0][1].error.message}` : " without a quorum.";
+    return createCallout("bad", `${text} ${description}`, createMessage(cause));
+  });
   const results = entries.flatMap(([item, { value }]) => (value === undefined ? [] : [[item, value]]));
-  const isLoading = entries.some(([, entry]) => describeState(entry, status.has_quorum) === "are loading");
-  return { results, notices, isLoading };
+  return { results, notices, isLoading: groups.has("loading") };
 }

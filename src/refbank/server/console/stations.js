@@ -1,24 +1,27 @@
 // The list of stations, and the view of one.
 
-import { formatApiPath } from "./api.js";
 import { PART_TYPE_COLUMN, STATION_COLUMN, defineAge } from "./columns.js";
 import { createContributionList } from "./contributions.js";
 import { createCallout, createElement, createFacts, createFlagged, createNote, createSection } from "./elements.js";
-import { formatDistance, formatNames, formatShare } from "./formats.js";
-import { createProblemTable, defineStateColumn, listKinds } from "./health.js";
+import { formatDistance, formatNames, formatQuantity, formatShare } from "./formats.js";
+import {
+  REPORT_LIMIT_SECONDS,
+  countReportingStations,
+  createProblemTable,
+  defineStateColumn,
+  hasRecentReport,
+  listKinds,
+  listSilentCollectors,
+} from "./health.js";
 import { createHeldList } from "./held.js";
 import { createRejectView } from "./rejects.js";
 import { readEach, readJson } from "./resources.js";
 import { createTable, defineNumber, defineText } from "./table.js";
 
 const SILENCE_LIMIT_SECONDS = 86400; // as in deploy/alerts.yml
-const REPORT_LIMIT_SECONDS = 180; // A station reports every minute.
 
-// One storage node keeps each part type's reports.
-function createReportNotice({ status, problems }) {
-  const isSilent = (id) =>
-    problems.get(id)?.some((problem) => ["node_down", "node_not_reporting"].includes(problem.kind));
-  const ids = status.nodes.flatMap(({ member }) => (member.group ? member.node_id : [])).filter(isSilent);
+function createReportNotice(context) {
+  const ids = listSilentCollectors(context);
   return ids.length > 0
     ? [createCallout("bad", `Stations and their problems may be missing: no report of ${formatNames(ids)}.`)]
     : [];
@@ -26,8 +29,7 @@ function createReportNotice({ status, problems }) {
 
 // Joins the stations that report, those in the ledger, and their problems.
 function readStations(context, items) {
-  const readLedger = ({ part_type: { name }, version }) =>
-    readJson(context, formatApiPath(name, "stations"), { revision: version });
+  const readLedger = ({ part_type: { name }, version }) => readJson(context, name, ["stations"], { revision: version });
   const published = items.filter((item) => item.version > 0);
   const { results, notices } = readEach(context, published, "Contributions and silent stations", readLedger);
   const stations = new Map();
@@ -46,7 +48,7 @@ function readStations(context, items) {
 }
 
 function defineColumns({ now, partType }) {
-  const isReporting = (station) => now - station.reported_at <= REPORT_LIMIT_SECONDS;
+  const isReporting = (station) => hasRecentReport(station, now);
   return {
     Station: STATION_COLUMN,
     "Part type": !partType && PART_TYPE_COLUMN,
@@ -76,13 +78,18 @@ export function createStationList(context, items) {
     createTable({
       label: "stations",
       searchHint: "Search by station, plant, part type or state",
+      emptyText: "No station has reported or contributed yet. The Overview says how to connect one.",
       notices,
       records: [...stations.values()],
       getKey: (station) => station.key,
       defaultSort: "State",
       columns: defineColumns(context),
     }),
-    createNote("Rejected and Not inspected are shares of the station's last 1,000 parts."),
+    createNote(
+      `${formatQuantity(countReportingStations(items, context.now), "station")} reported in the last 3 minutes. `,
+      !context.partType && "A station has a row for each of its part types. ",
+      "Rejected and Not inspected are shares of the station's last 1,000 parts.",
+    ),
   ];
 }
 

@@ -6,6 +6,8 @@ import { formatChangedHref, readRoute, replaceParameters } from "./routes.js";
 
 const PAGE_ROW_COUNT = 25;
 const MAX_UNSEARCHED_ROW_COUNT = 10; // for a table without `searchHint`
+const LONG_WORD_PATTERN = /\S{17}/; // A cell breaks such a word anywhere, and no shorter name.
+const NARROW_SCREEN = matchMedia("(max-width: 50rem)");
 const COLLATOR = new Intl.Collator("en", { numeric: true });
 
 // A column's `getValue` gives a string, which is searched, a number or null. Rows are sorted by it,
@@ -101,6 +103,21 @@ function getColumnClass(column) {
   return column.isNumeric ? "number" : column.isProse ? "prose" : null;
 }
 
+// On a phone, and wherever its columns do not fit, a table shows each row as a block of labeled values.
+// It keeps that layout until its width changes, so that a refresh does not move the page.
+export function fitTables() {
+  for (const table of document.querySelectorAll(".table")) {
+    const [width, scroller] = [String(table.clientWidth), table.querySelector(".scroller")];
+    if (table.dataset.stackedWidth === width) continue;
+    if (NARROW_SCREEN.matches) {
+      table.dataset.stackedWidth = width;
+      continue;
+    }
+    delete table.dataset.stackedWidth;
+    if (scroller?.scrollWidth > scroller?.clientWidth) table.dataset.stackedWidth = width;
+  }
+}
+
 // `columns` maps each heading to its definition; one without any value is omitted. `defaultSort` is
 // a heading, after "-" for descending order. `prefix` separates the parameters of several tables.
 // `createTools` takes the records of the page, and all that match the search. `notices` say what
@@ -132,7 +149,8 @@ export function createTable(options) {
   };
   const createCell = (record, column) => {
     const value = column.getValue(record);
-    const attributes = { class: getColumnClass(column), "data-label": column.heading, "data-key": column.name };
+    const className = getColumnClass(column) ?? (LONG_WORD_PATTERN.test(value ?? "") ? "long" : null);
+    const attributes = { class: className, "data-label": column.heading, "data-key": column.name };
     return createElement("td", attributes, !isEmpty(value) && column.createCell(value, record));
   };
   const shown = matches.slice((page - 1) * PAGE_ROW_COUNT, page * PAGE_ROW_COUNT);

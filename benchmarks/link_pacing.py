@@ -30,7 +30,7 @@ import numpy as np
 
 from refbank.protocol.link_pacing import LinkPacer
 
-RECEIVER_HOST, BULK_PORT, PART_PORT = "10.9.0.2", 9000, 9001
+SENDER_HOST, RECEIVER_HOST, BULK_PORT, PART_PORT = "10.9.1.2", "10.9.0.2", 9000, 9001
 PART_BYTES = 800 * 256 * 4
 CLONE_NEWNET, TUNSETIFF, IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
 libc = ctypes.CDLL(None)
@@ -97,7 +97,7 @@ def create_network(arguments: argparse.Namespace) -> tuple[int, int]:
     else:
         run_commands(f"ip link add name wan type veth peer name wan netns {paths[senders]}")
     for namespace, device, address, gateway in (
-        (senders, "wan", "10.9.1.2", "10.9.1.1"),
+        (senders, "wan", SENDER_HOST, "10.9.1.1"),
         (receiver, "lan", RECEIVER_HOST, "10.9.0.1"),
         (router, "wan", "10.9.1.1", None),
         (router, "lan", "10.9.0.1", None),
@@ -110,11 +110,10 @@ def create_network(arguments: argparse.Namespace) -> tuple[int, int]:
         if gateway:
             run_commands(f"ip route add default via {gateway}")
     burst_bytes = max(16_000, 2 * arguments.mtu, int(arguments.megabits * 250))
-    run_commands(
-        "sysctl -qw net.ipv4.ip_forward=1",
-        f"tc qdisc add dev lan root tbf rate {arguments.megabits}mbit burst {burst_bytes} "
-        f"latency {arguments.queue_ms}ms",
-    )
+    bucket = f"tbf rate {arguments.megabits}mbit burst {burst_bytes} latency {arguments.queue_ms}ms"
+    run_commands("sysctl -qw net.ipv4.ip_forward=1", f"tc qdisc add dev lan root {bucket}")
+    if arguments.reverse_parts:
+        run_commands(f"tc qdisc add dev wan root {bucket}")
     return senders, receiver
 
 
@@ -122,7 +121,8 @@ def connect_socket(port: int, arguments: argparse.Namespace) -> socket.socket:
     connection = socket.socket()
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, arguments.tcp.encode())
-    connection.connect((RECEIVER_HOST, port))
+    is_reverse = arguments.reverse_parts and port == PART_PORT
+    connection.connect((SENDER_HOST if is_reverse else RECEIVER_HOST, port))
     return connection
 
 
@@ -149,6 +149,7 @@ def send_bulk(arguments: argparse.Namespace, start_at: float) -> None:
 
     async def send_all() -> None:
         pacer = LinkPacer()
+        pacer.receives_live_parts = lambda: arguments.reverse_parts
         async with asyncio.TaskGroup() as group:
             for connection in connections:
                 group.create_task(send_forever(pacer, connection))
@@ -197,6 +198,7 @@ def parse_arguments() -> argparse.Namespace:
     }.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
     parser.add_argument("--unpaced", action="store_true")
+    parser.add_argument("--reverse-parts", action="store_true", help="they go to the senders")
     return parser.parse_args()
 
 
@@ -204,8 +206,9 @@ def main() -> None:
     arguments = parse_arguments()
     senders, receiver = create_network(arguments)
     enter_namespace(receiver)
-    bulk_listener, part_listener = (socket.create_server(("", p)) for p in (BULK_PORT, PART_PORT))
-    start_process(serve_connections, part_listener, answer_parts)
+    bulk_listener = socket.create_server(("", BULK_PORT))
+    enter_namespace(senders if arguments.reverse_parts else receiver)
+    start_process(serve_connections, socket.create_server(("", PART_PORT)), answer_parts)
     enter_namespace(senders)
     start_at = time.monotonic() + 0.5
     for index in range(arguments.sender_count):
@@ -220,6 +223,7 @@ def main() -> None:
     threading.Thread(
         target=serve_connections, args=(bulk_listener, record_arrivals), daemon=True
     ).start()
+    enter_namespace(receiver if arguments.reverse_parts else senders)
     client_count = arguments.part_client_count if arguments.parts_per_second else 0
     with ThreadPoolExecutor(1 + client_count) as pool:
         pings = pool.submit(measure_latencies, arguments, 100, 50, start_at)

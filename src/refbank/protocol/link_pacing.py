@@ -14,7 +14,7 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -131,7 +131,7 @@ class _Link:
                 self.release_connection(key)
         return connections
 
-    def sample_connections(self, now: float, write_ahead_seconds: float) -> None:
+    def sample_connections(self, now: float, write_ahead_seconds: float, receives_live_parts: bool) -> None:
         delivered_bytes = retransmitted_bytes = unsent_bytes = timed_bytes = timed_sum = 0
         is_busy = self.queue.has_waiters()
         long_microseconds = 1e6 * (self.rate.path_seconds + MAX_COMPETING_DELAY_SECONDS)
@@ -159,6 +159,7 @@ class _Link:
                 timed_sum / timed_bytes / 1e6 if timed_bytes else math.inf,
                 self.count_senders(),
                 self.queue.segment_bytes,
+                receives_live_parts,
             )
             self.rate.record_sample(sample)
             self.updated_at = now
@@ -171,6 +172,7 @@ class LinkPacer:
     """Paces the bulk transfers of one event loop."""
 
     def __init__(self) -> None:
+        self.receives_live_parts: Callable[[], bool] = lambda: False  # A node replaces it.
         self._links: dict[str, _Link] = {}  # by host, in the order of their last activation
         self._active_links: dict[str, _Link] = {}  # those with connections
         self._due_at: float | None = None  # of the next samples
@@ -204,9 +206,11 @@ class LinkPacer:
         decay = 0.5 ** ((now - self._sampled_at) / _LATENESS_HALF_LIFE_SECONDS)
         self._lateness_seconds = max(decay * self._lateness_seconds, now - (self._due_at or now))
         self._due_at, self._sampled_at = None, now
+        # The kernel must have bytes to send for as long as this process may not run.
+        write_ahead_seconds = min(self._lateness_seconds, _MAX_WRITE_AHEAD_SECONDS)
+        receives_live_parts = self.receives_live_parts()
         for host, link in list(self._active_links.items()):
-            # The kernel must have bytes to send for as long as this process may not run.
-            link.sample_connections(now, min(self._lateness_seconds, _MAX_WRITE_AHEAD_SECONDS))
+            link.sample_connections(now, write_ahead_seconds, receives_live_parts)
             is_busy |= now - link.updated_at < _IDLE_INTERVAL_SECONDS
             if not link.connections:
                 del self._active_links[host]

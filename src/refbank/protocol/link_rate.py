@@ -34,6 +34,7 @@ _MIN_SHARE = 0.15  # of the link's capacity
 _KEPT_SHARE = 0.75  # of the recent mean rate, between two competitions
 _DISPLACED_SHARE = 0.8  # of the peak rate, below which other traffic has arrived
 _RECOVERED_SHARE = 0.9  # of the peak rate, to which an empty queue lets the rate return at once
+_SHARED_DELAY_SECONDS, _SHARED_GAIN = 0.002, 0.8  # while live parts arrive at the sender
 _MAX_LOSS_SHARE = 0.02
 _MIN_SEGMENTS_PER_SECOND = 15
 _INTERVAL_SEGMENT_COUNT, _MAX_INTERVAL_SECONDS = 12, 0.15  # fewer acknowledgements are too noisy
@@ -54,6 +55,7 @@ class LinkSample(NamedTuple):
     round_trip_seconds: float  # infinite if nothing was acknowledged
     connection_count: int  # with unsent bytes
     segment_bytes: int
+    receives_live_parts: bool = False
 
 
 class _WindowedMaximum:
@@ -82,6 +84,7 @@ class _Interval(NamedTuple):
     target_seconds: float
     response_seconds: float  # after which a new rate shows in the samples
     fairness_rate: float  # added by each sender, so that their rates converge
+    is_shared: bool  # with live parts in the other direction
 
 
 class LinkRate:
@@ -167,7 +170,11 @@ class LinkRate:
         # A queue divides its link in proportion to each sender's bytes in it: here 1 to 3.
         foreign_seconds = min(self._base_seconds - self.path_seconds, MAX_COMPETING_DELAY_SECONDS)
         pair_seconds = min(2 * segment_seconds, _DELAYED_ACK_SECONDS / 2)
-        target_seconds = max(TARGET_DELAY_SECONDS, pair_seconds, foreign_seconds / 3)
+        # Live parts that arrive here displace no transfer, but their acknowledgements wait in this
+        # queue. So it must stay empty, although the link is then idle at times.
+        is_shared = sample.receives_live_parts and capacity < _MIN_FAST_RATE
+        target_seconds = _SHARED_DELAY_SECONDS if is_shared else TARGET_DELAY_SECONDS
+        target_seconds = max(target_seconds, pair_seconds, foreign_seconds / 3)
         response_seconds = 2 * (self._base_seconds + target_seconds)
         response_seconds += 3 * min(seconds, _MAX_INTERVAL_SECONDS)
         # Tunnels and virtual machines stall. On a fast link, a live part is gone before a new rate
@@ -185,6 +192,7 @@ class LinkRate:
             target_seconds,
             response_seconds,
             sample.segment_bytes / response_seconds,
+            is_shared,
         )
 
     def _update_base(self, interval: _Interval) -> None:
@@ -213,6 +221,8 @@ class LinkRate:
             return self._increase_rate(interval)
         self._empty_response_count = 0.0
         rate = self._correct_rate(interval)
+        if interval.is_shared:
+            rate = min(rate, _SHARED_GAIN * interval.delivered_rate)
         if _is_draining(cycle_seconds):
             gain = max(1 - 2 * interval.queue_seconds / _DRAIN_SECONDS, 0.4)
             rate = min(rate, min(gain, _DRAIN_GAIN) * interval.delivered_rate)
@@ -227,7 +237,8 @@ class LinkRate:
         increase = min(acceleration * increase * response_share, 1.0)
         # A rate that the connections do not use says nothing about the link.
         increased = (1 + increase) * min(rate, 1.5 * interval.delivered_rate)
-        recovered = min(2 * rate, _RECOVERED_SHARE * interval.peak_rate)
+        recovered_share = _SHARED_GAIN if interval.is_shared else _RECOVERED_SHARE
+        recovered = min(2 * rate, recovered_share * interval.peak_rate)
         return max(rate, increased + interval.fairness_rate * response_share, recovered)
 
     def _correct_rate(self, interval: _Interval) -> float:

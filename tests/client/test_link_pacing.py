@@ -30,6 +30,7 @@ def simulate_link(get_capacity, sender_count=1, get_path=lambda _: 0.0002, **opt
     """
     get_other_bytes = options.get("get_other_bytes", lambda _: 0.0)
     buffer_seconds = options.get("buffer_seconds", 0.2)
+    is_shared = options.get("receives_live_parts", False)
     rates = [LinkRate(get_path(0.0)) for _ in range(sender_count)]
     queued, samples, history = np.zeros(sender_count), deque(), []
     for now in np.arange(0, options.get("seconds", 20), STEP_SECONDS):
@@ -48,7 +49,7 @@ def simulate_link(get_capacity, sender_count=1, get_path=lambda _: 0.0002, **opt
             _, *byte_counts, round_trip = samples.popleft()
             for rate, counts in zip(rates, zip(*byte_counts, strict=True), strict=True):
                 rate.record_sample(
-                    LinkSample(now, STEP_SECONDS, *counts, round_trip, 1, SEGMENT_BYTES)
+                    LinkSample(now, STEP_SECONDS, *counts, round_trip, 1, SEGMENT_BYTES, is_shared)
                 )
     return np.array(history).T
 
@@ -82,6 +83,12 @@ def test_a_transfer_yields_to_a_burst_and_returns_after_it():
     shares, _ = simulate_link(lambda _: 12.5e6, get_other_bytes=lambda now: 2e5 * (5 < now < 5.3))
     assert shares[510:530].mean() < 0.3
     assert shares[560:].mean() > 0.93
+
+
+def test_a_sender_that_receives_live_parts_mostly_leaves_its_queue_empty():
+    shares, delays = simulate_link(lambda _: 12.5e6, 4, receives_live_parts=True)
+    assert np.median(delays[200:]) < 0.001
+    assert shares.mean() > 0.7
 
 
 @pytest.mark.parametrize("has_gaps", [False, True])

@@ -131,7 +131,9 @@ class _Link:
                 self.release_connection(key)
         return connections
 
-    def sample_connections(self, now: float, write_ahead_seconds: float, receives_live_parts: bool) -> None:
+    def sample_connections(
+        self, now: float, write_ahead_seconds: float, receives_live_parts: bool
+    ) -> None:
         delivered_bytes = retransmitted_bytes = unsent_bytes = timed_bytes = timed_sum = 0
         is_busy = self.queue.has_waiters()
         long_microseconds = 1e6 * (self.rate.path_seconds + MAX_COMPETING_DELAY_SECONDS)

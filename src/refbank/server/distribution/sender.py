@@ -54,8 +54,8 @@ async def _wait_for_byte(archive: Archive, download: Download, offset: int) -> N
 
 
 class BlobSender:
-    def __init__(self, link_pacer: LinkPacer, is_scoring: Callable[[], bool]) -> None:
-        self._link_pacer, self._is_scoring = link_pacer, is_scoring
+    def __init__(self, link_pacer: LinkPacer) -> None:
+        self._link_pacer = link_pacer
         self._verifications = SingleFlight()
         self._verified_at: dict[str, float] = {}
         self._turn, self._rest_seconds = asyncio.Lock(), 0.0
@@ -156,7 +156,7 @@ class BlobSender:
         async with self._turn:
             started_at = time.thread_time()
             await writer.write(chunk, drain=False)
-            if self._is_scoring():
+            if self._link_pacer.receives_live_parts():
                 self._rest_seconds += (time.thread_time() - started_at) * (1 / _LOOP_SHARE - 1)
             rest_seconds = self._rest_seconds if self._rest_seconds > 0.002 else 0.0
             self._rest_seconds -= rest_seconds

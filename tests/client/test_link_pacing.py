@@ -87,7 +87,8 @@ def test_a_transfer_yields_to_a_burst_and_returns_after_it():
 
 def test_a_sender_that_receives_live_parts_mostly_leaves_its_queue_empty():
     shares, delays = simulate_link(lambda _: 12.5e6, 4, receives_live_parts=True)
-    assert np.median(delays[200:]) < 0.001
+    _, ordinary_delays = simulate_link(lambda _: 12.5e6, 4)
+    assert np.median(delays[200:]) < np.median(ordinary_delays[200:]) / 3
     assert shares.mean() > 0.7
 
 

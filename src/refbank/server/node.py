@@ -202,7 +202,9 @@ class Node:
             self.removed_rows.get_guard_state,
         )
         self.head_feed = HeadFeed(self.coordinator)
-        self.transport.link_pacer.receives_live_parts = lambda: workers.get_utilization() > 0.001
+        self.transport.link_pacer.receives_live_parts = lambda: (
+            workers.get_utilization(is_ordinary=True) > 0.001
+        )
         self.blob_sender = BlobSender(self.transport.link_pacer)
         self.verdict_counter = counter = VerdictCounter(
             self.coordinator, self.feature_level, config.data_directory

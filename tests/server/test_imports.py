@@ -80,6 +80,12 @@ def test_uploads_that_wait_on_another_node_do_not_end_a_burst():
     assert Inflow(2**30, 10, 12, 0, is_receiving=True).is_burst(20)
 
 
+def test_a_flood_of_small_uploads_is_a_burst():
+    """Otherwise the next round would lock the tail, and all of them would wait for it."""
+    assert Inflow(2**24, 19, 20, 19, upload_count=300).is_burst(20)
+    assert not Inflow(2**24, 19, 20, 19, upload_count=30).is_burst(20)
+
+
 @pytest.mark.parametrize("import_seconds", [0, 30, 100, 180])
 def test_the_wait_for_an_import_leaves_time_for_a_failed_merge(import_seconds):
     context, admitted = MergeContext(PART_TYPE, 0, 8, import_seconds=import_seconds), []

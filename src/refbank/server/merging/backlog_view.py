@@ -63,6 +63,7 @@ class BacklogView:
             work.changed_at,
             work.first_seen_at,
             work.is_receiving,
+            len(work.tail.contributions) - len(merged.contributions),
         )
 
     def is_blocking_other_part_type(self, now: float) -> bool:

@@ -231,6 +231,7 @@ class Inflow:
     changed_at: float
     first_seen_at: float  # of the version's oldest entry
     is_receiving: bool = False  # as in PendingWork
+    upload_count: int = 0
 
     def is_burst(self, now: float) -> bool:
         """Return whether the next round should wait for further uploads.
@@ -239,8 +240,12 @@ class Inflow:
         """
         seconds = max(now - self.started_at, _MIN_CANCELLED_ROUND_SECONDS)
         quiet_seconds = MAX_RECEIVING_SECONDS if self.is_receiving else _MAX_QUIET_SECONDS
-        return (
+        is_fast = (
             self.byte_count > _FLOOD_BYTES_PER_SECOND * seconds
+            or self.upload_count > _FLOOD_UPLOADS_PER_SECOND * seconds
+        )
+        return (
+            is_fast
             and now < self.changed_at + quiet_seconds
             and now < self.first_seen_at + _MAX_BATCH_SECONDS
         )

@@ -101,8 +101,8 @@ def test_a_stored_draft_counts_only_until_the_next_version(account, catalog):
     account.record_draft("door", 0, 10 * MB)
     account.record_draft("door", 0, 9 * MB)  # another merger's
     assert account.count_pending_bytes(0) == merge_bytes - 10 * MB
-    catalog.heads["door"] = SimpleNamespace(version=1)
-    assert account.count_pending_bytes(0) == merge_bytes
+    catalog.heads["door"] = SimpleNamespace(version=1)  # Its successor needs only deltas.
+    assert 10_000 * (4 * 256 + 200) < account.count_pending_bytes(0) < merge_bytes
 
 
 def test_an_upload_counts_once_from_its_write_until_its_version(account, catalog):

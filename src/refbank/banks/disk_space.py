@@ -14,6 +14,7 @@ _MAX_RESERVE_BYTES = 6 * 2**30  # a full merge backlog and its delta
 _MAX_DELTA_RESERVE_BYTES = 2 * 2**30  # on a scoring-only node
 # Of each new row: the tasks' scores and summaries, its assignment, its slot and its row change.
 _MERGED_ROW_BYTES = 200
+_DELTA_ID_BYTES = 16  # of an added row and of the one that it evicts
 _ASSIGNMENT_BYTES, _SLOT_BYTES = 25, 64  # A checkpoint can rewrite all of them.
 
 
@@ -26,9 +27,15 @@ def estimate_base_bytes(row_count: int, dimension: int) -> int:
     return row_count * (5 * dimension + 100)
 
 
-def estimate_merge_disk_bytes(part_type: PartType, row_count: int) -> int:
-    """Return what one draft with `row_count` new rows writes, apart from optional rewrites."""
-    shard_bytes = estimate_base_bytes(min(row_count, part_type.capacity), part_type.dimension)
+def estimate_merge_disk_bytes(part_type: PartType, row_count: int, *, has_head: bool) -> int:
+    """Return what one draft with `row_count` new rows writes, apart from optional rewrites.
+
+    With a head, it writes deltas unless it has reserved the space for new bases.
+    """
+    entering_count, dimension = min(row_count, part_type.capacity), part_type.dimension
+    shard_bytes = estimate_base_bytes(entering_count, dimension)
+    if has_head:
+        shard_bytes = entering_count * (4 * dimension + _DELTA_ID_BYTES)
     return shard_bytes + _MERGED_ROW_BYTES * row_count
 
 

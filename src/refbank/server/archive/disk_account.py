@@ -132,6 +132,10 @@ class DiskAccount:
 
     # Unpublished uploads
 
+    def _estimate_draft_bytes(self, part_type: PartType, row_count: int) -> int:
+        has_head = part_type.name in self._coordinator.catalog.heads
+        return estimate_merge_disk_bytes(part_type, row_count, has_head=has_head)
+
     def _refresh_merges(self) -> None:
         if (now := time.monotonic()) - self._refreshed_at <= _REFRESH_SECONDS:
             return
@@ -157,7 +161,7 @@ class DiskAccount:
             and draft.head_version == (head.version if (head := catalog.heads.get(name)) else 0)
         }
         sizes = {
-            name: estimate_merge_disk_bytes(part_type, row_count)
+            name: self._estimate_draft_bytes(part_type, row_count)
             for name, row_count in row_counts.items()
             if (part_type := catalog.part_types.get(name))
         }
@@ -174,8 +178,8 @@ class DiskAccount:
 
     def _estimate_added_bytes(self, part_type: PartType, row_count: int) -> int:
         earlier_count = self._row_counts.get(part_type.name, 0)
-        total_bytes = estimate_merge_disk_bytes(part_type, earlier_count + row_count)
-        return total_bytes - estimate_merge_disk_bytes(part_type, earlier_count)
+        total_bytes = self._estimate_draft_bytes(part_type, earlier_count + row_count)
+        return total_bytes - self._estimate_draft_bytes(part_type, earlier_count)
 
     def count_pending_bytes(self, now: float, draft_bytes: int = 0) -> int:
         """Return what the running writes, the merges and the reserved bases are about to take.
@@ -194,7 +198,7 @@ class DiskAccount:
         UnavailableError. It is no OSError, since a node whose write has failed starts no merge.
         """
         free_bytes, now = self.measure_free_bytes(), time.monotonic()
-        draft_bytes = estimate_merge_disk_bytes(part_type, row_count)
+        draft_bytes = self._estimate_draft_bytes(part_type, row_count)
         own_bytes = byte_count + draft_bytes + self._count_spare_draft_bytes(draft_bytes)
         if own_bytes >= free_bytes:
             self._refusal = own_bytes + 1, now
@@ -205,7 +209,7 @@ class DiskAccount:
             )
         self._refresh_merges()
         total_count = self._row_counts.get(part_type.name, 0) + row_count
-        draft_bytes = estimate_merge_disk_bytes(part_type, total_count)
+        draft_bytes = self._estimate_draft_bytes(part_type, total_count)
         required_bytes = self.count_pending_bytes(now, draft_bytes) + byte_count
         required_bytes += self._estimate_added_bytes(part_type, row_count)
         if required_bytes > free_bytes:
@@ -240,7 +244,7 @@ class DiskAccount:
             self._row_counts[name] = self._row_counts.get(name, 0) + row_count
         upload = _StoredUpload(row_count, head_version, expires_at)
         self._uploads.setdefault(name, {})[blob] = upload
-        draft_bytes = estimate_merge_disk_bytes(part_type, self._row_counts.get(name, 0))
+        draft_bytes = self._estimate_draft_bytes(part_type, self._row_counts.get(name, 0))
         self._largest_draft_bytes = max(self._largest_draft_bytes, draft_bytes)
 
     def record_draft(self, name: str, head_version: int, byte_count: int) -> None:

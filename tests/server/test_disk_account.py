@@ -193,7 +193,7 @@ async def test_a_node_that_does_not_answer_grants_only_what_it_has_reported(free
 async def test_a_move_needs_room_for_all_files_of_its_source(
     catalog, monkeypatch, stored_bytes, fits
 ):
-    async def request_usage(_, member, name):
+    async def request_usage(_, member, name, timeout_seconds):
         return DiskUsage(stored_bytes if member == "main" else 0, 150 * MB)
 
     monkeypatch.setattr(move_space, "_request_usage", request_usage)

@@ -128,8 +128,14 @@ class Subscriber:
             return loaded
         manifest = await self.fetch_manifest(digest)
         layouts = {shard: manifest.shards[shard] for shard in shards}
-        segments = [blob for layout in layouts.values() for blob in layout.list_blobs()]
         trigger_failpoint("shard-before-fetch")
+        return await self._fetch_layouts(manifest, layouts, thread_count)
+
+    async def _fetch_layouts(
+        self, manifest: Manifest, layouts: Mapping[int, ShardLayout], thread_count: int
+    ) -> LoadedVersion:
+        """Fetch the blobs of `layouts`, and load them."""
+        segments = [blob for layout in layouts.values() for blob in layout.list_blobs()]
         await self._source.fetch_blobs([manifest.router, *segments])
         return await self.load_layouts(manifest, layouts, thread_count)
 
@@ -152,6 +158,16 @@ class Subscriber:
             self._versions[manifest.blob_digest] = loaded
         return loaded
 
+    async def _open_shard(
+        self, layout: ShardLayout, previous: OpenShard | None, thread_count: int = 1
+    ) -> OpenShard:
+        open_layout = functools.partial(open_shard, self.files, layout, previous, thread_count)
+        call = functools.partial(run_at_low_priority, open_layout)
+        shard = await run_with_blobs(call, self._source.fetch_blobs)
+        if previous is None:
+            await run_at_low_priority(release_free_memory)
+        return shard
+
     async def _open_shards(
         self,
         layouts: Mapping[int, ShardLayout],
@@ -169,13 +185,8 @@ class Subscriber:
 
         async def open_remaining() -> None:
             for shard in remaining:
-                arguments = self.files, layouts[shard], previous[shard], shard_thread_count
-                call = functools.partial(
-                    run_at_low_priority, functools.partial(open_shard, *arguments)
-                )
-                opened[shard] = await run_with_blobs(call, self._source.fetch_blobs)
-                if previous[shard] is None:
-                    await run_at_low_priority(release_free_memory)
+                arguments = layouts[shard], previous[shard], shard_thread_count
+                opened[shard] = await self._open_shard(*arguments)
 
         await run_at_low_priority(prepare_reads)
         await gather_or_cancel(open_remaining() for _ in range(thread_count))

@@ -17,7 +17,6 @@ from contextlib import closing
 from dataclasses import dataclass
 
 from refbank.errors import UnavailableError
-from refbank.failpoints import trigger_failpoint
 from refbank.server.chunks.connection import IDLE_TIMEOUT_SECONDS, ChunkSupply, SourceConnection
 from refbank.server.chunks.offers import ChunkOffer
 from refbank.server.chunks.schedule import ChunkSchedule, compute_batch_count
@@ -47,6 +46,7 @@ class _Source:
     is_running: bool = True
     is_sending: bool = False  # a chunk that it has been asked for
     retry_at: float = math.inf
+    received_bytes: int = 0
 
 
 class ChunkedDownload:
@@ -132,6 +132,7 @@ class ChunkedDownload:
                 connection.send_request(indices)
                 for index in indices:
                     connection.read_into(content := buffer[: tree.get_range(index)[1]])
+                    source.received_bytes += len(content)
                     self._store_chunk(descriptor, index, content)
             except BaseException:
                 with self._lock:
@@ -185,18 +186,11 @@ class ChunkedDownload:
         if is_idle and now - self._progressed_at > IDLE_TIMEOUT_SECONDS:
             raise UnavailableError(f"no node sends the missing chunks of blob {self._digest}")
 
-    def _commit_file(self) -> None:
-        """The digest of the whole file also covers this node's disk."""
-        with closing(self.open_file()) as file:
-            if (digest := file.compute_digest()) != self._digest:
-                raise UnavailableError(f"received digest {digest}; expected {self._digest}")
-        self._file.commit_as(digest)
-
     async def fetch_blob(
         self, list_holder_urls: Callable[[], Collection[str]], peer_urls: Iterable[str]
     ) -> None:
         """Store the blob durably. Raises UnavailableError, or OSError if the disk fails."""
-        spare_urls = list(peer_urls)
+        spare_urls, started_at = list(peer_urls), time.monotonic()
         try:
             while not self._schedule.is_complete:
                 count = self._changed.count
@@ -211,8 +205,14 @@ class ChunkedDownload:
             self._has_ended = True
             for source in (*self._holders.values(), *self._peers.values()):
                 source.connection.abort()
-        trigger_failpoint("chunks-before-commit")
-        await asyncio.to_thread(self._commit_file)
+        await asyncio.to_thread(self._file.commit_as, self._digest)
+        fields = {
+            "digest": self._digest,
+            "seconds": round(time.monotonic() - started_at, 3),
+            "size_bytes": self._tree.size,
+            "peer_bytes": sum(source.received_bytes for source in self._peers.values()),
+        }
+        logger.info("downloaded a blob in chunks", extra={"fields": fields})
 
     def discard(self) -> None:
         """Release the file. A committed blob stays. Blocks."""

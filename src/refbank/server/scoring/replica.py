@@ -6,20 +6,22 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from weakref import WeakValueDictionary
 
 from refbank.banks.export import rebuild_index
 from refbank.banks.shard_loading import OpenShard
 from refbank.banks.store import read_manifest
+from refbank.concurrency import gather_or_cancel
 from refbank.errors import RefbankError, UnavailableError
 from refbank.protocol.channels import VersionPointer
 from refbank.protocol.identity import get_cluster_id
-from refbank.protocol.manifests import Manifest, decode_manifest, list_replica_blobs
+from refbank.protocol.manifests import Manifest, ShardLayout, decode_manifest, list_replica_blobs
 from refbank.protocol.messages import Member
 from refbank.protocol.retention import RETAINED_VERSION_COUNT
 from refbank.protocol.scores import ScoreQuery
 from refbank.replication.residency import compute_usable_bytes
-from refbank.replication.subscriber import LoadedVersion, Subscriber
+from refbank.replication.subscriber import LoadedVersion, Subscriber, find_predecessor
 from refbank.replication.threads import run_at_low_priority
 from refbank.search import Residency
 from refbank.server.archive.archive import Archive
@@ -28,6 +30,7 @@ from refbank.server.cluster.peers import Peers, rank_members
 from refbank.server.concurrency import SingleFlight
 from refbank.server.distribution.cache import delete_other_blobs
 from refbank.storage.blobs import MissingBlobError
+from refbank.storage.file_reads import prepare_reads
 from refbank.system.files import read_checked_file, write_checked_file
 from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
 
@@ -58,6 +61,7 @@ class BankReplica(Subscriber):
         self._saved_stable_digest: str | None = None
         self._epoch = self._get_epoch()
         self._earlier_digests: set[str] = set()  # of the versions that an earlier epoch loaded
+        self._base_locks = WeakValueDictionary[str, asyncio.Lock]()
         self._pin_attempted_at = -float("inf")
         self.planned_residency: Residency = "rows"
         self.record_change: Callable[[], object] = lambda: None  # of what it serves
@@ -85,6 +89,41 @@ class BankReplica(Subscriber):
             0, read_available_memory_bytes(), read_total_memory_bytes()
         )
         return planned if _LOAD_MEMORY_RATIO * extra_bytes < usable_bytes else "codes"
+
+    def _list_new_layouts(self, layouts: Mapping[int, ShardLayout]) -> list[ShardLayout]:
+        """Return those that extend no loaded shard, in the same order on every node."""
+        loaded = [shard for version in self._versions.values() for shard in version.shards.values()]
+        return [layouts[n] for n in sorted(layouts) if not find_predecessor(loaded, layouts[n])]
+
+    async def _fetch_layouts(
+        self, manifest: Manifest, layouts: Mapping[int, ShardLayout], thread_count: int
+    ) -> LoadedVersion:
+        """Download new bases one at a time, and open each while the next one arrives."""
+        if len(new := self._list_new_layouts(layouts)) < 2:
+            return await super()._fetch_layouts(manifest, layouts, thread_count)
+        # A concurrent load of the same bases would hold them in memory twice.
+        async with self._base_locks.setdefault(new[0].base, asyncio.Lock()):
+            new, spares = self._list_new_layouts(layouts), list[OpenShard]()
+            deltas = [digest for layout in layouts.values() for digest in layout.deltas]
+            arrivals = asyncio.Queue[ShardLayout]()
+
+            async def fetch_bases() -> None:
+                await self._source.fetch_blobs([manifest.router, *deltas])
+                for layout in new:
+                    await self._source.fetch_blobs([layout.base])
+                    arrivals.put_nowait(layout)
+
+            async def open_bases() -> None:
+                residency = None
+                for _ in new:
+                    shard = await self._open_shard(await arrivals.get(), None)
+                    residency = residency or self._select_initial_residency(len(new) * [shard])
+                    change = functools.partial(shard.change_residency, residency)
+                    spares.append(await run_at_low_priority(change))
+
+            await run_at_low_priority(prepare_reads)
+            await gather_or_cancel([fetch_bases(), open_bases()])
+            return await self.load_layouts(manifest, layouts, thread_count, spares)
 
     def start_repair(self) -> None:
         if self.files.damaged_digests:

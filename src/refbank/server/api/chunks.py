@@ -100,6 +100,10 @@ class ChunkApi:
         )
         size = parse_parameters(request.query, ChunkQuery).size
         archive, digest = await self._open_archive(request)
+        # Its chunks would delay its acknowledgements of live parts, which it already refuses.
+        is_peer = archive.fetcher.chunks.find_peer(self._node.config.node_id) is not None
+        if is_peer and self._node.get_state().surging_names:
+            raise OverloadedError("this node passes no chunks on while it is overloaded")
         blob = await self._open_blob(request, archive, digest)
         with contextlib.ExitStack() as stack:
             stack.callback(blob.file.close)

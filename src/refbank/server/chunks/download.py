@@ -30,7 +30,8 @@ from refbank.system.priority import lower_thread_priority
 _LISTED_PEER_COUNT = 3  # of the offer's; the others replace those that fail
 _MAX_PEER_COUNT = 8  # with those that have connected to this node
 _RETRY_SECONDS = 0.5
-_MIN_POLL_SECONDS = 0.01  # between two requests for the counts of a source that has nothing new
+_MAX_PEER_DELAY_SECONDS = 2.0
+_MIN_POLL_SECONDS = 0.03  # between two requests for the counts of a source that has nothing new
 _SYNC_BYTES = 2**26  # one sync of a whole blob would stall the disk's other writers
 
 logger = logging.getLogger(__name__)
@@ -65,6 +66,7 @@ class ChunkedDownload:
         """Blocks. Always call `discard`."""
         self._blobs, self._digest, self._create_connection = blobs, digest, create_connection
         self._tree, self.is_replica_blob = offer.tree, offer.is_replica_blob
+        self._is_direct = offer.is_direct
         self._file = AtomicFile(blobs.directory)
         self.supply = ChunkSupply(offer.tree, is_complete=False)
         self._lock = threading.Lock()  # of the next three
@@ -179,6 +181,11 @@ class ChunkedDownload:
         if is_new and not self._has_ended and self._count_peers() < _MAX_PEER_COUNT:
             self._peers[url] = self._start_source(url)
 
+    def _needs_holders(self, now: float) -> bool:
+        """Return whether the peers are too few, or have sent no chunk for too long."""
+        is_starved = now - self._progressed_at > _MAX_PEER_DELAY_SECONDS
+        return is_starved or self._count_peers() < _LISTED_PEER_COUNT
+
     def _check_progress(self, now: float) -> None:
         if self._disk_error is not None:
             raise self._disk_error
@@ -195,11 +202,12 @@ class ChunkedDownload:
             while not self._schedule.is_complete:
                 count = self._changed.count
                 self._check_progress(now := time.monotonic())
-                for url in list_holder_urls():
-                    if url not in self._holders or now >= self._holders[url].retry_at:
-                        self._holders[url] = self._start_source(url)
                 while spare_urls and self._count_peers() < _LISTED_PEER_COUNT:
                     self.add_peer(spare_urls.pop(0))
+                self._is_direct |= self._needs_holders(now)
+                for url in list_holder_urls() if self._is_direct else ():
+                    if url not in self._holders or now >= self._holders[url].retry_at:
+                        self._holders[url] = self._start_source(url)
                 await self._changed.wait_after(count, _RETRY_SECONDS)
         finally:
             self._has_ended = True

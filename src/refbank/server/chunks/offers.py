@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import asyncio
 import random
-from collections.abc import Sequence
+import time
+from collections.abc import Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field
 
@@ -26,12 +27,16 @@ OFFER_PATH = "/internal/part-types/{part_type}/blobs/{digest}/chunk-offer"
 
 _LIFETIME_SECONDS = 120.0  # of a tree, whose computation also checks this node's copy
 _LISTED_PEER_COUNT = 8
+# Of the receivers that start together, this many read from the storage nodes at once. They fill
+# those links, and each further connection would only cost CPU time and cause duplicates.
+_DIRECT_RECEIVER_COUNT, _START_WINDOW_SECONDS = 8, 5.0
 
 
 class ChunkOffer(msgspec.Struct, frozen=True):
     tree: ChunkTree
     is_replica_blob: bool  # Only then may a receiver pass it on to a scoring-only node.
     peer_ids: tuple[str, ...] = ()  # other receivers at the caller's site, in order of preference
+    is_direct: bool = True  # False if the caller should first rely on its peers
 
 
 def create_offer(blobs: BlobStore, digest: str) -> ChunkOffer:
@@ -61,10 +66,19 @@ def select_peers(receivers: Sequence[Member], caller: Member) -> list[Member]:
     return peers[-1:] + random.sample(others, min(len(others), _LISTED_PEER_COUNT - 1))
 
 
+def is_direct_receiver(arrival_times: Mapping[Member, float], caller: Member) -> bool:
+    arrived_at = arrival_times[caller]
+    earlier_count = sum(
+        member.site == caller.site and arrived_at - _START_WINDOW_SECONDS < at < arrived_at
+        for member, at in arrival_times.items()
+    )
+    return earlier_count < _DIRECT_RECEIVER_COUNT
+
+
 @dataclass
 class _Entry:
     offer: asyncio.Task[ChunkOffer]
-    receivers: dict[Member, None] = field(default_factory=dict)
+    receivers: dict[Member, float] = field(default_factory=dict)  # with the time of arrival
 
 
 class ChunkOffers:
@@ -82,10 +96,16 @@ class ChunkOffers:
             entry.offer.add_done_callback(lambda task: self._schedule_removal(digest, task))
             self._entries[digest] = entry
         if caller is not None:
-            entry.receivers[caller] = None
+            entry.receivers.pop(caller, None)
+            entry.receivers[caller] = time.monotonic()
         offer = await asyncio.shield(entry.offer)
-        peers = select_peers(list(entry.receivers), caller) if caller else []
-        return msgspec.structs.replace(offer, peer_ids=tuple(peer.node_id for peer in peers))
+        if caller is None:
+            return offer
+        return msgspec.structs.replace(
+            offer,
+            peer_ids=tuple(peer.node_id for peer in select_peers(list(entry.receivers), caller)),
+            is_direct=is_direct_receiver(entry.receivers, caller),
+        )
 
     def _schedule_removal(self, digest: str, task: asyncio.Task[ChunkOffer]) -> None:
         seconds = 0.0 if task.cancelled() or task.exception() else _LIFETIME_SECONDS

@@ -210,7 +210,8 @@ class ShardHost:
         sizes = self._disk_usage.stored_bytes
         names = {name for name in stores if sizes.get(name, 0) > _MAX_SMALL_CACHE_BYTES}
         for name in names.union(self._cache_sweep.take_names(stores)).intersection(stores):
-            if self._has_plan and not (name in self._loading and state and state.can_write):
+            is_loading = name in self._loading or any(name == item[0] for item in self._staging)
+            if self._has_plan and not (is_loading and state and state.can_write):
                 await (await self.open_replica(name)).delete_cached_blobs(relayed.get(name, ()))
 
     def _list_held_shards(self, name: str) -> set[int]:

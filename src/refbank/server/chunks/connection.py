@@ -12,6 +12,7 @@ import functools
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -124,8 +125,10 @@ class SourceConnection:
             self._stream = Stream(connection)  # so that `close` covers a failure of the next line
             self._stream = create_stream(connection, host)
         (stream := self._get_stream()).start_blocking(IDLE_TIMEOUT_SECONDS)
-        if not stream.continue_handshake():
-            raise TimeoutError("the TLS handshake has timed out")
+        deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
+        while not stream.continue_handshake():  # A signal may have interrupted it.
+            if time.monotonic() > deadline:
+                raise TimeoutError("the TLS handshake has timed out")
         stream.send_all(self._upgrade_request.encode())
         if not (response := self.read_bytes(_STATUS_BYTES)).endswith(b" 101"):
             raise ConnectionRefusedError(f"the node answered {bytes(response)!r}")

@@ -13,6 +13,7 @@ import logging
 import os
 import socket
 import ssl
+import time
 from collections.abc import Callable
 from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint, c_uint64, c_ulong, c_void_p
 from pathlib import Path
@@ -81,7 +82,7 @@ class _OpenSslStream(Stream):
         self, library: Any, context: int, connection: socket.socket, *, is_client: bool = False
     ) -> None:
         super().__init__(connection)
-        self._library, self._has_failed = library, False
+        self._library, self._has_failed, self._timeout_seconds = library, False, 0
         parts = (
             library.BIO_new(library.BIO_f_buffer()),
             library.BIO_new_ssl(context, is_client),
@@ -155,17 +156,26 @@ class _OpenSslStream(Stream):
         self._raise_if_failed()
         return max(count, 0)
 
+    def start_blocking(self, timeout_seconds: int) -> None:
+        super().start_blocking(timeout_seconds)
+        self._timeout_seconds = timeout_seconds
+
+    def _call_blocking(self, function: Any, bio: int, *arguments: Any) -> int:
+        """A signal ends a call like a timeout does, but sooner."""
+        deadline = time.monotonic() + self._timeout_seconds / 2
+        while time.monotonic() < deadline:
+            self._raise_if_failed()
+            if (count := int(function(bio, *arguments))) > 0:
+                return count
+            self._check_result(bio, is_complete=False)
+        raise TimeoutError(f"no byte has moved for {self._timeout_seconds} s")
+
     def _read_blocking(self, buffer: memoryview) -> int:
-        self._raise_if_failed()
-        address = ctypes.byref(ctypes.c_char.from_buffer(buffer))
-        count: int = self._library.BIO_read_without_gil(self._reader, address, len(buffer))
-        self._check_result(self._reader, count == len(buffer))
-        return count
+        address, read = ctypes.c_char.from_buffer(buffer), self._library.BIO_read_without_gil
+        return self._call_blocking(read, self._reader, ctypes.byref(address), len(buffer))
 
     def send_all(self, data: bytes) -> None:
-        self._raise_if_failed()
-        if self._library.BIO_write_without_gil(self._writer, data, len(data)) != len(data):
-            raise ConnectionResetError("the connection has ended or timed out")
+        self._call_blocking(self._library.BIO_write_without_gil, self._writer, data, len(data))
 
     def end_output(self) -> None:
         if not self._has_failed:

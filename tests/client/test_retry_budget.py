@@ -31,17 +31,17 @@ def test_shedding_node_gets_no_retry_and_few_live_parts_for_a_while(
 ):
     scorer, patches = RemoteScorer(MagicMock(), "p", None), np.zeros((1, 4), np.float32)
     result = ScoreResult(1, "digest", np.ones(1), np.ones(1, np.int64))
-    refusals = [OverloadedError(is_shedding=True)] * 2
+    refusals = [OverloadedError(is_shedding=True)] * 4
     scorer._score_once = AsyncMock(side_effect=[*refusals, result, result])
     monkeypatch.setattr("random.random", lambda: 0.0)
 
     def score_part(priority):
         return run_in_virtual_time(scorer.score_patches(patches, ScoreQuery(), 9, None, priority))
 
-    for _ in range(5):
+    for _ in range(7):
         with pytest.raises(OverloadedError):
             score_part("live")
-    assert scorer._score_once.call_count == 2 and score_part("background").version == 1
+    assert scorer._score_once.call_count == 4 and score_part("background").version == 1
     run_in_virtual_time(asyncio.sleep(2))
     assert score_part("live").version == 1
     assert scorer._score_once.call_args.args[3].offered_count == 4  # with the dropped parts

@@ -102,7 +102,9 @@ class StreamPool:
         self, open_stream: Callable[[], Coroutine[Any, Any, PooledStream]], handshakes: Handshakes
     ) -> None:
         self._open_stream, self._handshakes = open_stream, handshakes
-        self._released: asyncio.Future[None] | None = None  # wakes the callers without a stream
+        # Of the callers without a stream, oldest first. A result is the failure of a handshake.
+        self._waiters: dict[asyncio.Future[BaseException | None], None] = {}
+        self._cooldown_timer: asyncio.TimerHandle | None = None
         self._idle: deque[PooledStream] = deque()
         self._openings: set[asyncio.Task[None]] = set()
         self._exchanges: dict[asyncio.Future[Any], PooledStream] = {}  # by the awaited reply
@@ -160,15 +162,29 @@ class StreamPool:
         stream = self._exchanges.pop(reply)
         if reply.cancelled() or reply.exception() is not None:
             stream.close()
-            self._wake_callers()
+            self._serve_waiters()
         else:
             stream.record_reply(reply.result())
             self._release_stream(stream)
 
-    def _wake_callers(self) -> None:
-        if self._released is not None:
-            self._released.set_result(None)
-            self._released = None
+    def _serve_waiters(self) -> None:
+        """Wake one caller for an idle stream, or open more. Waking all takes quadratic time."""
+        if self._idle and self._waiters:
+            del self._waiters[waiter := next(iter(self._waiters))]
+            if not waiter.done():
+                waiter.set_result(None)
+        elif len(self._openings) < min(len(self._waiters), _MAX_HANDSHAKE_COUNT):
+            has_stream = self._openings or self._exchanges
+            if not (seconds := self._handshakes.get_cooldown_seconds() if has_stream else 0.0):
+                self._openings.add(opening := asyncio.create_task(self._add_stream()))
+                opening.add_done_callback(self._finish_opening)
+            elif self._cooldown_timer is None:
+                loop = asyncio.get_running_loop()
+                self._cooldown_timer = loop.call_later(seconds, self._end_cooldown)
+
+    def _end_cooldown(self) -> None:
+        self._cooldown_timer = None
+        self._serve_waiters()
 
     async def _take_stream(self) -> PooledStream:
         # The newest stream stays open, so that the first part after a break needs no handshake.
@@ -179,21 +195,16 @@ class StreamPool:
                 if not (stream := self._idle.pop()).frames.transport.is_closing():
                     return stream
                 stream.close()
-            has_stream = self._openings or self._exchanges
-            cooldown_seconds = self._handshakes.get_cooldown_seconds() if has_stream else 0.0
-            if len(self._openings) < _MAX_HANDSHAKE_COUNT and not cooldown_seconds:
-                self._openings.add(opening := asyncio.create_task(self._add_stream()))
-                opening.add_done_callback(self._finish_opening)
-            openings = set(self._openings)
-            self._released = self._released or asyncio.get_running_loop().create_future()
-            done, _ = await asyncio.wait(
-                [*openings, self._released],
-                timeout=cooldown_seconds or None,
-                return_when=asyncio.FIRST_COMPLETED,
-            )
-            if not self._idle:
-                for opening in openings & done:
-                    opening.result()
+            self._waiters[waiter := asyncio.get_running_loop().create_future()] = None
+            self._serve_waiters()
+            try:
+                error = await waiter
+            except asyncio.CancelledError:
+                self._waiters.pop(waiter, None)
+                self._serve_waiters()  # It may have been woken for a stream.
+                raise
+            if error is not None and not self._idle:
+                raise error
 
     async def _add_stream(self) -> None:
         async with asyncio.timeout(OPEN_TIMEOUT_SECONDS):
@@ -201,15 +212,23 @@ class StreamPool:
 
     def _finish_opening(self, opening: asyncio.Task[None]) -> None:
         self._openings.discard(opening)
-        if not opening.cancelled():
-            opening.exception()  # It is not logged if every caller has left.
+        error = ConnectionAbortedError() if opening.cancelled() else opening.exception()
+        if error is not None:
+            waiters, self._waiters = self._waiters, {}
+            for waiter in waiters:
+                if not waiter.done():
+                    waiter.set_result(error)
+        self._serve_waiters()
 
     def _release_stream(self, stream: PooledStream) -> None:
         stream.used_at = time.monotonic()
         self._idle.append(stream)
-        self._wake_callers()
+        self._serve_waiters()
 
     async def close(self) -> None:
+        for waiter in self._waiters:
+            waiter.cancel()
+        self._waiters.clear()
         streams = list(self._exchanges.values())
         await cancel_tasks([*self._openings, *self._exchanges])
         for stream in streams:

@@ -13,6 +13,7 @@ from refbank.protocol.call_options import MAX_OFFERED_COUNT
 
 _DECAY_SECONDS = 1.0
 _REFUSALS_PER_ANSWER = 2.0  # are allowed, so that the nodes always have a next part
+_FREE_REFUSAL_COUNT = 3.0  # So a station drops nothing, and notices at once that the overload ends.
 
 
 class Throttle:
@@ -28,7 +29,8 @@ class Throttle:
     def offer_part(self, now: float) -> int:
         """Return 0 to drop the part. Otherwise return it and the parts dropped since the last."""
         self._decay_counts(now)
-        excess_count = self._refusal_count - _REFUSALS_PER_ANSWER * self._answer_count - 1
+        excess_count = self._refusal_count - _REFUSALS_PER_ANSWER * self._answer_count
+        excess_count -= _FREE_REFUSAL_COUNT
         total_count = self._refusal_count + self._answer_count + 1
         if excess_count > 0 and random.random() < excess_count / total_count:
             self._refusal_count += 1

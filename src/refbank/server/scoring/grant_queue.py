@@ -18,7 +18,7 @@ from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
 TICK_SECONDS = 0.02
 _FIRST_KEEPALIVE_SECONDS, _KEEPALIVE_SECONDS = 0.04, 0.15
 _POLL_SECONDS = 0.05  # between two readings of the transfers' progress, while nobody waits
-_STALL_SECONDS, _FULL_STALL_FACTOR, _MIN_PROGRESS_BYTES = 0.25, 4, 2**12
+_IDLE_SECONDS, _STALL_SECONDS, _FULL_STALL_SECONDS = 0.06, 0.25, 1.0  # without progress
 _SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bottleneck
 _MAX_SLOW_SHARE = 1 / 3  # of a saturated link, up to which the slow senders' window grows
 _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
@@ -26,6 +26,7 @@ _ARRIVAL_SECONDS = 0.05  # after its grant, a body counts in the workers' backlo
 
 # A burst may wait. A queue that does not drain absorbs nothing, so it is then kept short.
 _BURST_SECONDS = 4.0
+_MAX_BURST_COUNT = 8  # of one sender's live parts; each costs it a connection
 _MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS, _WAIT_PART_COUNT = 0.15, 0.5, 6
 _SHEDDING_SHARE, _DECISION_COUNT = 0.2, 50  # of refusals, and over how many it is averaged
 # Bodies without a grant are stopped if there are this many, and the link needs this long for them.
@@ -55,6 +56,8 @@ class _Lane:
         self.window, self.waiting = LinkWindow(link_meter), TicketQueue()
         self.transfers: set[Ticket] = set()
         self.transfer_bytes = 0  # their full sizes
+        self.few_ahead_at = -math.inf  # when a credential's only ticket last had few ahead of it
+        self.progressed_at = -math.inf  # when bytes last arrived
         self.waiting_since, self.refused_at, self.refused_share = math.inf, -math.inf, 0.0
 
     def count_blocking_bytes(self, byte_count: float, now: float) -> float:
@@ -141,7 +144,7 @@ class GrantQueue:
     # Transfers
 
     def _update_meters(self, lane: _Lane, byte_count: int, now: float) -> None:
-        count = len(lane.transfers)
+        count, lane.progressed_at = len(lane.transfers), now if byte_count else lane.progressed_at
         lane.window.meter.update(byte_count, count, count + lane.waiting.count > 0, now)
         self._meter.update(byte_count, 0, bool(self._lanes), now)
 
@@ -172,27 +175,27 @@ class GrantQueue:
     def _poll_transfers(self, max_age_seconds: float, now: float) -> None:
         if now < self._polled_at + max_age_seconds:
             return
-        # On a full link, TCP's own unfairness stalls some bodies, and a dead sender costs nothing.
-        self._polled_at, is_full = now, self._live.window.is_full(now)
+        self._polled_at = now
         for lane in self._all_lanes:
-            if not lane.transfers:
-                continue
-            new_bytes = 0
-            for ticket in list(lane.transfers):
-                previous_bytes = ticket.received_bytes
-                byte_count = ticket.count_received_bytes(
-                    previous_bytes if ticket.is_polled else None
-                )
-                ticket.received_bytes, ticket.is_polled = min(byte_count, ticket.byte_count), True
-                new_bytes += ticket.received_bytes - previous_bytes
-                if ticket.received_bytes >= ticket.progressed_bytes + _MIN_PROGRESS_BYTES:
-                    ticket.progressed_at, ticket.progressed_bytes = now, ticket.received_bytes
-                seconds = _STALL_SECONDS + 2 * ticket.sender.round_trip_seconds
-                seconds *= _FULL_STALL_FACTOR if is_full and not ticket.is_stalled else 1
-                ticket.is_stalled = now > ticket.progressed_at + seconds
-                if ticket.is_stalled and ticket.received_bytes < ticket.byte_count:
-                    self._mark_slow(ticket, now)
-            self._update_meters(lane, new_bytes, now)
+            if lane.transfers:
+                self._update_meters(lane, sum(t.poll_progress(now) for t in lane.transfers), now)
+                for ticket in list(lane.transfers):
+                    ticket.is_stalled = self._is_stalled(ticket, lane, now)
+                    if ticket.is_stalled:
+                        self._mark_slow(ticket, now)
+
+    def _is_stalled(self, ticket: Ticket, lane: _Lane, now: float) -> bool:
+        seconds = now - ticket.progressed_at - 2 * ticket.sender.round_trip_seconds
+        if seconds < _IDLE_SECONDS or ticket.received_bytes == ticket.byte_count:
+            return False
+        if ticket.is_stalled:
+            return True
+        if ticket.received_bytes == 0 and now > lane.progressed_at + _IDLE_SECONDS:
+            # The lane waits for this sender alone. A mistake costs the link's time for one body.
+            body_seconds = ticket.byte_count / (self.get_link_rate() or math.inf)
+            return seconds > min(body_seconds / 2, _STALL_SECONDS)
+        # On a full link, TCP's own unfairness stalls some bodies, and a dead sender costs nothing.
+        return seconds > (_FULL_STALL_SECONDS if self._live.window.is_full(now) else _STALL_SECONDS)
 
     def start_ungranted_transfer(self, ticket: Ticket, *, may_refuse: bool, now: float) -> None:
         """Count a body that has begun. Raise OverloadedError if its sender should be stopped."""
@@ -235,6 +238,8 @@ class GrantQueue:
         self._poll_transfers(_POLL_SECONDS, now)
         if ticket.byte_count >= _MIN_RATED_BYTES and (is_complete or ticket.received_bytes):
             self._compare_rates(ticket, now)
+        if ticket.is_late(now):
+            lane.window.record_late_body(now)
         if lane.waiting.count:
             self._grant_waiting_tickets(lane, now)
 
@@ -314,6 +319,11 @@ class GrantQueue:
         is_burst = (
             now - lane.waiting_since < _BURST_SECONDS and lane.refused_share <= _SHEDDING_SHARE
         )
+        if not lane.waiting.has_credential(
+            ticket
+        ):  # Another one's flood is no reason to refuse it.
+            is_burst |= now < lane.few_ahead_at + _BURST_SECONDS
+        is_burst &= ticket.sender.waiting_count < _MAX_BURST_COUNT
         if ticket.deliver_decision is not None and (is_burst or ticket.is_background):
             max_seconds = _BURST_SECONDS
         # It shares the link with a full window, which holds the remainders of the other bodies.
@@ -333,9 +343,15 @@ class GrantQueue:
             return True
         if not may_wait:
             raise OverloadedError("this node has no room for a second copy of a request")
+        if (
+            not lane.waiting.has_credential(ticket)
+            and lane.waiting.count_tickets_ahead(ticket) <= 2
+        ):
+            lane.few_ahead_at = now
         ticket.expires_at = min(now + _BURST_SECONDS, (now + ticket.deadline) / 2)
         # Until then, the rate may be far below what the link carries.
-        if lane.window.is_saturated(now) or not self._can_search(lane, now):
+        is_flooding = ticket.sender.waiting_count >= _MAX_BURST_COUNT and not ticket.is_background
+        if is_flooding or lane.window.is_saturated(now) or not self._can_search(lane, now):
             max_seconds, deadline_seconds = self._compute_max_wait(ticket, lane, now)
             if self.estimate_wait(ticket) > min(max_seconds, deadline_seconds):
                 raise self._refuse_ticket(ticket, lane, now)

@@ -22,6 +22,7 @@ _MIN_GAIN = 1.2  # of the rate in a successful trial, and of the transfers in a 
 # After a failed trial. The second applies once the rate has fallen below a share of that trial's.
 _BACKOFF_SECONDS, _MIN_BACKOFF_SECONDS, _FULL_RATE_SHARE = 2.0, 0.3, 0.85
 _SATURATION_SECONDS = 5.0  # after a failed trial
+_SHRINK_SECONDS = 0.5  # between two halvings of the learned window after late bodies
 _HALF_LIFE_SECONDS = 1.5  # of the window that trials have added, while the link is full
 
 
@@ -95,7 +96,7 @@ class LinkWindow:
         self.saturated_rate: float | None = None  # of the link, in the last failed trial
         self._trial: _Trial | None = None
         self._learned_bytes, self._failed_at, self._adjusted_at = 0.0, -math.inf, 0.0
-        self._target_seconds = TARGET_SECONDS
+        self._target_seconds, self._shrunk_at = TARGET_SECONDS, -math.inf
 
     @property
     def has_trial(self) -> bool:
@@ -116,6 +117,12 @@ class LinkWindow:
         """Act as if a trial had just failed."""
         self._trial, self._failed_at = None, now
         self.saturated_rate = self._link_meter.get_long_rate()
+
+    def record_late_body(self, now: float) -> None:
+        """Trials also succeed at the cost of other nodes, if the senders' link is the limit."""
+        if now > self._shrunk_at + _SHRINK_SECONDS:
+            self._learned_bytes, self._shrunk_at = self._learned_bytes / 2, now
+        self.prevent_growth(now)
 
     def get_bytes(self, now: float) -> float:
         if self._trial is not None:

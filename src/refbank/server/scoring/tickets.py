@@ -9,6 +9,10 @@ from dataclasses import dataclass
 
 from refbank.errors import OverloadedError
 
+_MIN_PROGRESS_BYTES = 2**12
+_LATE_SHARE = 0.8  # of the time from a grant to the deadline
+_ABANDONED_SECONDS = 1.5  # A hedge ends a transfer earlier.
+
 
 @dataclass(eq=False, slots=True)
 class Sender:
@@ -18,6 +22,7 @@ class Sender:
     rate: float = math.inf  # of its last body, in bytes per second
     is_slow: bool = False  # Its last body stalled, or a far faster one overtook it.
     credit_count: int = 0
+    waiting_count: int = 0  # of its tickets
 
 
 @dataclass(eq=False, slots=True, kw_only=True)
@@ -46,10 +51,26 @@ class Ticket:
     is_stalled: bool = False
     overtaking_rate: float = 0.0  # of the fastest body that began and ended during this one
 
+    def poll_progress(self, now: float) -> int:
+        """Return the bytes that have arrived since the last call."""
+        previous_bytes = self.received_bytes
+        byte_count = self.count_received_bytes(previous_bytes if self.is_polled else None)
+        self.received_bytes, self.is_polled = min(byte_count, self.byte_count), True
+        if self.received_bytes >= self.progressed_bytes + _MIN_PROGRESS_BYTES:
+            self.progressed_at, self.progressed_bytes = now, self.received_bytes
+        return self.received_bytes - previous_bytes
+
     def estimate_rate(self, min_seconds: float, now: float) -> float:
         """Until it has run for `min_seconds`, return that of the sender's last body."""
         seconds = now - self.started_at
         return self.received_bytes / seconds if seconds > min_seconds else self.sender.rate
+
+    def is_late(self, now: float) -> bool:
+        """Return whether its transfer, which has ended, took most of its time or was given up."""
+        seconds = now - self.started_at
+        is_abandoned = self.received_bytes < self.byte_count and seconds > _ABANDONED_SECONDS
+        is_late = is_abandoned or seconds > _LATE_SHARE * (self.deadline - self.started_at)
+        return is_late and not self.is_stalled
 
 
 class TicketQueue:
@@ -64,6 +85,9 @@ class TicketQueue:
         for queues in self._queues.values():
             for queue in queues.values():
                 yield from queue
+
+    def has_credential(self, ticket: Ticket) -> bool:
+        return ticket.credential_id in self._queues.get(ticket.part_type, ())
 
     def count_tickets_ahead(self, ticket: Ticket) -> int:
         """Return how many of the present tickets would precede a new `ticket`."""
@@ -83,6 +107,7 @@ class TicketQueue:
         queues.setdefault(ticket.credential_id, deque()).append(ticket)
         self._counts[ticket.part_type] = self._counts.get(ticket.part_type, 0) + 1
         self.count, self.byte_count = self.count + 1, self.byte_count + ticket.byte_count
+        ticket.sender.waiting_count += 1
 
     def remove_ticket(self, ticket: Ticket, *, ends_turn: bool = False) -> None:
         part_type, credential_id = ticket.part_type, ticket.credential_id
@@ -90,6 +115,7 @@ class TicketQueue:
         queues[credential_id].remove(ticket)
         self._counts[part_type] -= 1
         self.count, self.byte_count = self.count - 1, self.byte_count - ticket.byte_count
+        ticket.sender.waiting_count -= 1
         if ends_turn:
             queues[credential_id] = queues.pop(credential_id)
             self._queues[part_type] = self._queues.pop(part_type)

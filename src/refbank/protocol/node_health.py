@@ -119,7 +119,7 @@ class NodeHealth:
         self._transport, self.handshakes = transport, transport.handshakes
         self._nodes: defaultdict[str, NodeState] = defaultdict(NodeState)
         self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
-        self.answered_at = -math.inf  # of any node
+        self.answered_at = self.keepalive_at = -math.inf  # of any node
         self._deferred_at = -math.inf  # when a node last named a time to retry
         transport.record_keepalive = self._record_keepalive
 
@@ -127,6 +127,7 @@ class NodeHealth:
         """It replaces a probe, which would need a second connection over a busy link."""
         node = self._nodes[url]
         node.keepalive_at = node.answered_at = self.answered_at = time.monotonic()
+        self.keepalive_at = node.keepalive_at
         node.awaited_since = math.inf
 
     def has_keepalive(self, url: str) -> bool:
@@ -357,7 +358,7 @@ class NodeHealth:
         while True:
             await self.handshakes.wait_for_cooldown()
             if channel == "frames" and self.has_keepalive(url):
-                await asyncio.sleep(PROBE_INTERVAL_SECONDS / 3)
+                await asyncio.sleep(PROBE_INTERVAL_SECONDS)
                 continue
             if await self._is_silent(url, channel, timeout_seconds) and not (
                 channel == "frames" and self.has_keepalive(url)

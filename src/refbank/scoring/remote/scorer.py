@@ -45,6 +45,7 @@ _REQUEST_BYTES = 8 * 2**20
 _REQUEST_PATCH_COUNT = 2**16
 _OVERLOAD_SECONDS_PER_PART = 0.5
 _EXPECTATION_SECONDS = 5.0  # After a gateway's overload, a body waits for "100 Continue".
+_TIMER_ERROR_SECONDS = 0.01
 _MAX_RETRY_TOKENS = 10.0
 _RETRY_TOKENS_PER_PART = 0.05  # for each answered one; the retry of a part costs 1
 
@@ -316,12 +317,13 @@ class RemoteScorer:
         excluded_ids: VectorIds | None,
         priority: Priority,
     ) -> ScoreResult:
-        offered_count = self._throttle.offer_part(time.monotonic()) if priority == "live" else 1
+        started_at, offered_count = time.monotonic(), 1
+        if priority == "live":  # A gateway's refusal ends the connection.
+            is_costly = started_at < self._gateway_overloaded_at + _EXPECTATION_SECONDS
+            offered_count = self._throttle.offer_part(started_at, is_refusal_costly=is_costly)
         if not offered_count:
             raise OverloadedError(f"the nodes of part_type={self._part_type!r} are shedding load")
-        next_options = CallOptions(
-            priority, time.monotonic() + timeout_seconds, None, offered_count
-        )
+        next_options = CallOptions(priority, started_at + timeout_seconds, None, offered_count)
         part_count = min(max(1.0, len(patches) / PATCHES_PER_PART), _MAX_RETRY_TOKENS)
 
         async def attempt_scoring() -> ScoreResult:
@@ -349,7 +351,17 @@ class RemoteScorer:
 
         pacer = self._connection.transport.pacer
         with pacer.enter_live() if priority == "live" else contextlib.nullcontext():
-            result = await retry_until_timeout(attempt_scoring, timeout_seconds, may_retry_overload)
+            try:
+                result = await retry_until_timeout(
+                    attempt_scoring, timeout_seconds, may_retry_overload
+                )
+            except UnavailableError:
+                # A timeout beside busy nodes also shows an overload, perhaps of this client.
+                now, keepalive_at = time.monotonic(), self._connection.health.keepalive_at
+                is_timeout = now >= started_at + timeout_seconds - _TIMER_ERROR_SECONDS
+                if priority == "live" and is_timeout and keepalive_at > started_at:
+                    self._throttle.record_refusal(now)
+                raise
         if priority == "live":
             self._throttle.record_answer(time.monotonic())
         earned_tokens = _RETRY_TOKENS_PER_PART * part_count

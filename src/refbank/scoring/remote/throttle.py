@@ -26,11 +26,11 @@ class Throttle:
         self._answer_count *= factor
         self._refusal_count *= factor
 
-    def offer_part(self, now: float) -> int:
+    def offer_part(self, now: float, *, is_refusal_costly: bool = False) -> int:
         """Return 0 to drop the part. Otherwise return it and the parts dropped since the last."""
         self._decay_counts(now)
-        excess_count = self._refusal_count - _REFUSALS_PER_ANSWER * self._answer_count
-        excess_count -= _FREE_REFUSAL_COUNT
+        allowed_count = _REFUSALS_PER_ANSWER * self._answer_count + _FREE_REFUSAL_COUNT
+        excess_count = self._refusal_count - allowed_count / (3 if is_refusal_costly else 1)
         total_count = self._refusal_count + self._answer_count + 1
         if excess_count > 0 and random.random() < excess_count / total_count:
             self._refusal_count += 1

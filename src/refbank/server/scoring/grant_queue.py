@@ -16,11 +16,13 @@ from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateM
 from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
 
 TICK_SECONDS = 0.02
-_FIRST_KEEPALIVE_SECONDS, _KEEPALIVE_SECONDS = 0.04, 0.15
+_FIRST_KEEPALIVE_TICK, _KEEPALIVE_SECONDS = 2, 0.12  # of a ticket; between two to one sender
 _POLL_SECONDS = 0.05  # between two readings of the transfers' progress, while nobody waits
 _IDLE_SECONDS, _STALL_SECONDS, _FULL_STALL_SECONDS = 0.06, 0.25, 1.0  # without progress
+_MAX_STALLED_COUNT = 2  # of one sender's bodies
 _SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bottleneck
-_MAX_SLOW_SHARE = 1 / 3  # of a saturated link, up to which the slow senders' window grows
+_MIN_LIVE_SHARE = 0.5  # of the link, for which the live window is always large enough
+_MAX_SLOW_SHARE = 1 / 3  # of a saturated link, which slow senders may take from the others
 _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
 _ARRIVAL_SECONDS = 0.05  # after its grant, a body counts in the workers' backlog
 
@@ -52,8 +54,8 @@ class _Credit(NamedTuple):
 class _Lane:
     """Bodies that wait for each other. A slow sender or a background call blocks no other lane."""
 
-    def __init__(self, link_meter: RateMeter | None) -> None:
-        self.window, self.waiting = LinkWindow(link_meter), TicketQueue()
+    def __init__(self, window: LinkWindow) -> None:
+        self.window, self.waiting = window, TicketQueue()
         self.transfers: set[Ticket] = set()
         self.transfer_bytes = 0  # their full sizes
         self.few_ahead_at = -math.inf  # when a credential's only ticket last had few ahead of it
@@ -84,8 +86,10 @@ class GrantQueue:
     def __init__(self, has_search_room: Callable[[int, int], bool]) -> None:
         """`has_search_room` gets the numbers of live parts just begun, and of all in transit."""
         self._has_search_room, self._meter = has_search_room, RateMeter()
-        self._all_lanes = _Lane(self._meter), _Lane(None), _Lane(self._meter)
-        self._live, self._slow, self._background = self._all_lanes
+        self._live = _Lane(LinkWindow(self._meter, min_share=_MIN_LIVE_SHARE))
+        self._slow = _Lane(LinkWindow(self._meter, claimed_share=_MAX_SLOW_SHARE))
+        self._background = _Lane(LinkWindow(self._meter))
+        self._all_lanes = self._live, self._slow, self._background
         self._lanes: dict[Ticket, _Lane] = {}  # of those that wait or are in transit
         self._polled_at = self._challenged_at = -math.inf
         self._challenger: Ticket | None = None  # the last one whose sender's rate was known
@@ -112,13 +116,16 @@ class GrantQueue:
     def issue_credit(self, holder: Hashable, sender: Sender, byte_count: int, now: float) -> float:
         """Return for how many seconds `holder` may send one body without a grant, or 0."""
         self.revoke_credit(holder)
+        lane = self._select_lane(sender)
         if self.is_contended(sender, now) or self._live.waiting.count:
+            return 0.0
+        if lane.window.is_saturated(now) and lane.count_blocking_bytes(byte_count, now):
             return 0.0
         if now > self._credits_checked_at + TARGET_SECONDS + 1e-5 * len(self._credits):
             for other in [k for k, credit in self._credits.items() if credit.expires_at < now]:
                 self.revoke_credit(other)
             self._credits_checked_at = now
-        used_bytes = self._credit_bytes + self._live.transfer_bytes + byte_count
+        used_bytes = self._credit_bytes + lane.transfer_bytes + byte_count
         budget_bytes = max(
             self._meter.get_rate() * _CREDIT_BUDGET_SECONDS, _MIN_CREDIT_COUNT * byte_count
         )
@@ -214,16 +221,22 @@ class GrantQueue:
     def _compare_rates(self, ticket: Ticket, now: float) -> None:
         """Record the rate of the body that has ended, and mark those that it has overtaken."""
         ticket.sender.rate = rate = ticket.estimate_rate(0.0, now + 1e-4)
-        window = self._live.window
-        if window.is_full(now) and rate < 1.5 * (window.saturated_rate or 0.0):
-            ticket.sender.is_slow &= _SLOW_RATIO**2 * rate < self._meter.get_rate()
-            return
-        ticket.sender.is_slow = _SLOW_RATIO * rate < ticket.overtaking_rate
-        for other in (*self._live.transfers, *self._slow.transfers):
-            if ticket.received_bytes == ticket.byte_count and other.started_at <= ticket.started_at:
-                other.overtaking_rate = max(other.overtaking_rate, rate)
-                if _SLOW_RATIO * other.estimate_rate(TARGET_SECONDS, now) < rate:
-                    self._mark_slow(other, now)
+        window, link_rate = self._live.window, self._meter.get_rate()
+        transfers = *self._live.transfers, *self._slow.transfers
+        fair_rate = link_rate / (len(transfers) + 1) if ticket.sender.is_slow else 0.0
+        is_long = now > ticket.started_at + TARGET_SECONDS
+        other_rate = max(ticket.overtaking_rate, fair_rate)
+        ticket.sender.is_slow = is_long and _SLOW_RATIO * rate < other_rate
+        # TCP shares a full link unevenly. Only a body that found it nearly free shows slow senders.
+        min_rate = link_rate * (1.5 if window.is_full(now) else 0.75)
+        is_timed = ticket.deliver_decision is not None  # Without a grant, its start is uncertain.
+        if is_timed and ticket.received_bytes == ticket.byte_count and rate > min_rate:
+            for other in transfers:
+                if other.started_at <= ticket.started_at:
+                    other.overtaking_rate = max(other.overtaking_rate, rate)
+                    is_long = now > other.started_at + TARGET_SECONDS
+                    if is_long and _SLOW_RATIO * other.estimate_rate(0.0, now) < rate:
+                        self._mark_slow(other, now)
 
     def finish_ticket(self, ticket: Ticket, *, is_complete: bool, now: float) -> None:
         """End its wait or its transfer, if it has one."""
@@ -290,14 +303,20 @@ class GrantQueue:
             is_shedding=lane.record_decision(True, now),
         )
 
+    def _predict_rate(self, lane: _Lane) -> float:
+        """Stalled senders lower the rate briefly, and the live lane regains its share at once."""
+        meter = lane.window.meter
+        link_rate = max(self._meter.get_long_rate(), self._meter.get_rate())
+        share = _MIN_LIVE_SHARE if lane is self._live else 0.0
+        return max(meter.get_rate(), meter.get_long_rate(), share * link_rate, 1.0)
+
     def estimate_wait(self, ticket: Ticket) -> float:
         """Return the seconds until the grants of the tickets that would precede `ticket`."""
         lane = self._select_lane(ticket.sender, ticket.is_background)
         if not lane.waiting.count:
             return 0.0
         mean_bytes = lane.waiting.byte_count / lane.waiting.count
-        rate = max(lane.window.meter.get_rate(), 1.0)
-        return lane.waiting.count_tickets_ahead(ticket) * mean_bytes / rate
+        return lane.waiting.count_tickets_ahead(ticket) * mean_bytes / self._predict_rate(lane)
 
     def estimate_backlog(self, ticket: Ticket) -> float:
         """Like `estimate_wait`, but with the bodies in transit, by which replicas also differ."""
@@ -311,7 +330,7 @@ class GrantQueue:
 
     def _compute_max_wait(self, ticket: Ticket, lane: _Lane, now: float) -> tuple[float, float]:
         """Return the longest wait that the queue's length allows, and that the deadline allows."""
-        rate, timeout_seconds = max(lane.window.meter.get_rate(), 1.0), ticket.deadline - now
+        rate, timeout_seconds = self._predict_rate(lane), ticket.deadline - now
         body_seconds = ticket.byte_count / rate
         max_seconds = min(
             max(_WAIT_PART_COUNT * body_seconds, _MIN_WAIT_SECONDS), _MAX_WAIT_SECONDS
@@ -380,32 +399,39 @@ class GrantQueue:
 
     def _grant_waiting_tickets(self, lane: _Lane, now: float) -> None:
         while (ticket := next(iter(lane.waiting), None)) and self._has_room(ticket, lane, now):
-            self._grant_ticket(ticket, lane, now)
+            stalled = (
+                t for t in self._slow.transfers if t.is_stalled and t.sender is ticket.sender
+            )
+            if len(list(stalled)) < _MAX_STALLED_COUNT:
+                self._grant_ticket(ticket, lane, now)
+            else:  # It would send all of them at once when it resumes.
+                self._expire_ticket(ticket, lane, now)
+
+    def _expire_ticket(self, ticket: Ticket, lane: _Lane, now: float) -> None:
+        self._remove_waiting_ticket(ticket, now)
+        if ticket.deliver_decision is not None:
+            ticket.deliver_decision(ticket, self._refuse_ticket(ticket, lane, now))
 
     def run_tick(self, now: float) -> None:
         """Call it every TICK_SECONDS while `needs_ticks` is set."""
         self._poll_transfers(0.0, now)
         for ticket in self._lanes:
-            if ticket.keepalive_at is None:
-                ticket.keepalive_at = now + _FIRST_KEEPALIVE_SECONDS
-            elif now >= ticket.keepalive_at and ticket.send_keepalive is not None:
-                ticket.keepalive_at = now + _KEEPALIVE_SECONDS
+            ticket.tick_count += 1
+            is_due = ticket.tick_count > _FIRST_KEEPALIVE_TICK and now >= ticket.sender.keepalive_at
+            if is_due and ticket.send_keepalive is not None:
+                ticket.sender.keepalive_at = now + _KEEPALIVE_SECONDS
                 ticket.send_keepalive()
         for lane in self._all_lanes:
             self._update_meters(lane, 0, now)
             for ticket in list(lane.waiting):
                 if now > ticket.expires_at:
-                    self._remove_waiting_ticket(ticket, now)
-                    if ticket.deliver_decision is not None:
-                        ticket.deliver_decision(ticket, self._refuse_ticket(ticket, lane, now))
+                    self._expire_ticket(ticket, lane, now)
                 elif (other := self._select_lane(ticket.sender, ticket.is_background)) is not lane:
                     self._remove_waiting_ticket(ticket, now)
                     self._add_waiting_ticket(ticket, other, now)
         needs_ticks = False
-        if self._live.waiting.count and self._live.window.is_full(now):
+        if self._live.transfers and self._live.window.is_saturated(now):
             self._background.window.prevent_growth(now)
-            if self._slow.window.meter.get_rate() > _MAX_SLOW_SHARE * self._meter.get_rate():
-                self._slow.window.prevent_growth(now)
         for lane in self._all_lanes:
             self._grant_waiting_tickets(lane, now)
             first = next(iter(lane.waiting), None)

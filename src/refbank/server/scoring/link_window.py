@@ -77,24 +77,34 @@ class RateMeter:
 
 
 class _Trial(NamedTuple):
+    """The totals and the rates are those at its start."""
+
     window_bytes: float
     ends_at: float
     totals: Totals
-    link_totals: Totals
-    rate: float  # before it, like the next two
-    link_rate: float
+    rate: float
     transfer_count: float
+    reference_meter: RateMeter  # on which it must also gain
+    reference_totals: Totals
+    reference_rate: float
     min_gain: float  # in bytes per second
 
 
 class LinkWindow:
-    """The window of some transfers. What they take from the others in `link_meter` is no gain."""
+    """The window of some of the transfers that `link_meter` measures."""
 
-    def __init__(self, link_meter: RateMeter | None = None) -> None:
-        self.meter = RateMeter()
-        self._link_meter = link_meter or self.meter
+    def __init__(
+        self, link_meter: RateMeter, *, min_share: float = 0.0, claimed_share: float = 0.0
+    ) -> None:
+        """The window is always large enough for `min_share` of the link's rate.
+
+        Beyond `claimed_share` of that rate, what a trial takes from other transfers is no gain.
+        """
+        self.meter, self._link_meter = RateMeter(), link_meter
+        self._min_share, self._claimed_share = min_share, claimed_share
         self.saturated_rate: float | None = None  # of the link, in the last failed trial
         self._trial: _Trial | None = None
+        self._failed_rate = 0.0  # on that trial's `reference_meter`
         self._learned_bytes, self._failed_at, self._adjusted_at = 0.0, -math.inf, 0.0
         self._target_seconds, self._shrunk_at = TARGET_SECONDS, -math.inf
 
@@ -107,7 +117,7 @@ class LinkWindow:
 
     def is_full(self, now: float) -> bool:
         """Return whether the link still has about the rate at which it was saturated."""
-        rate, saturated_rate = self._link_meter.get_rate(), self.saturated_rate or 0.0
+        rate, saturated_rate = self._link_meter.get_rate(), self._failed_rate
         return self.is_saturated(now) and abs(rate - saturated_rate) < saturated_rate / 3
 
     def cancel_trial(self) -> None:
@@ -116,7 +126,7 @@ class LinkWindow:
     def prevent_growth(self, now: float) -> None:
         """Act as if a trial had just failed."""
         self._trial, self._failed_at = None, now
-        self.saturated_rate = self._link_meter.get_long_rate()
+        self._failed_rate = self._link_meter.get_long_rate()
 
     def record_late_body(self, now: float) -> None:
         """Trials also succeed at the cost of other nodes, if the senders' link is the limit."""
@@ -128,7 +138,8 @@ class LinkWindow:
         if self._trial is not None:
             return self._trial.window_bytes
         min_bytes = 1 if self.is_saturated(now) else _MIN_UNSATURATED_BYTES
-        return max(self.meter.get_rate() * self._target_seconds, self._learned_bytes, min_bytes)
+        rate = max(self.meter.get_rate(), self._link_meter.get_rate() * self._min_share)
+        return max(rate * self._target_seconds, self._learned_bytes, min_bytes)
 
     def adjust(
         self, blocking_bytes: float, next_bytes: int, round_trip_seconds: float, now: float
@@ -140,51 +151,67 @@ class LinkWindow:
         # A body begins one round trip after its grant, and TCP then raises its rate in several.
         self._target_seconds = TARGET_SECONDS + _TARGET_ROUND_TRIP_COUNT * round_trip_seconds
         seconds, self._adjusted_at = min(now - self._adjusted_at, TARGET_SECONDS), now
-        (rate, transfer_count), link_rate = self.meter.get_means(), self._link_meter.get_rate()
-        growth = _FIRST_GROWTH
-        if (trial := self._trial) is not None:
-            if now < trial.ends_at:
+        successful_means = None
+        if self._trial is not None:
+            if now < self._trial.ends_at:
                 return
-            self._trial = None
-            trial_rate, trial_count = self.meter.totals.compute_means(trial.totals)
-            trial_link_rate = self._link_meter.totals.compute_means(trial.link_totals)[0]
-            count_ratio = trial_count / max(trial.transfer_count, 1.0)
-            min_gain = trial.rate * (max(_MIN_GAIN, math.sqrt(count_ratio)) - 1)
-            gain = min(trial_rate - trial.rate, trial_link_rate - trial.link_rate)
-            if gain > max(min_gain, trial.min_gain):
-                self._learned_bytes = trial.window_bytes
-                known_rate = self.saturated_rate if self.is_saturated(now) else None
-                if known_rate and _FULL_RATE_SHARE < trial_link_rate / known_rate < _MIN_GAIN:
-                    self._failed_at = now  # It has only restored the rate.
-                else:
-                    self._failed_at, growth = -math.inf, _REPEATED_GROWTH
-                    rate, link_rate = max(rate, trial_rate), max(link_rate, trial_link_rate)
-                    transfer_count = max(transfer_count, trial_count)
-            elif count_ratio > _MIN_GAIN or (blocking_bytes and next_bytes):
-                self._failed_at = now
-                self.saturated_rate = (trial.link_rate + trial_link_rate) / 2
-        backoff_seconds, trial_seconds, min_gain = _MIN_BACKOFF_SECONDS, _TRIAL_SECONDS, 0.0
-        if self.is_saturated(now):
-            if next_bytes and blocking_bytes > 2 * self.get_bytes(now) + next_bytes:
+            successful_means = self._finish_trial(self._trial, blocking_bytes * next_bytes > 0, now)
+        is_minor = self.meter.get_rate() < self._claimed_share * self._link_meter.get_rate()
+        meter = self.meter if is_minor else self._link_meter
+        (rate, transfer_count), reference_rate = self.meter.get_means(), meter.get_rate()
+        growth, trial_seconds = _FIRST_GROWTH, _TRIAL_SECONDS
+        backoff_seconds, min_gain, window_bytes = _MIN_BACKOFF_SECONDS, 0.0, self.get_bytes(now)
+        if successful_means is not None:  # The meters lag behind them.
+            growth, reference_rate = (
+                _REPEATED_GROWTH,
+                reference_rate + max(successful_means[0] - rate, 0),
+            )
+            rate, transfer_count = max((rate, transfer_count), successful_means)
+        elif self.is_saturated(now):
+            if next_bytes and blocking_bytes > 2 * window_bytes + next_bytes:
                 blocking_bytes = 0  # Far more than a trial would admit is already in transit.
                 self._failed_at = max(self._failed_at, now - _BACKOFF_SECONDS)
             # Noise must not end a known saturation.
-            trial_seconds *= 2
-            link_rate = max(link_rate, self._link_meter.get_long_rate())
-            if link_rate >= _FULL_RATE_SHARE * (self.saturated_rate or 0):
+            trial_seconds, reference_rate = (
+                2 * trial_seconds,
+                max(reference_rate, meter.get_long_rate()),
+            )
+            if reference_rate >= _FULL_RATE_SHARE * self._failed_rate:
+                backoff_seconds, min_gain = _BACKOFF_SECONDS, (_MIN_GAIN - 1) * reference_rate
                 if self._learned_bytes > rate * (self._target_seconds + TARGET_SECONDS):
                     self._learned_bytes *= 0.5 ** (seconds / _HALF_LIFE_SECONDS)
-                backoff_seconds, min_gain = _BACKOFF_SECONDS, (_MIN_GAIN - 1) * link_rate
         if blocking_bytes and rate and now > self._failed_at + backoff_seconds:
-            window_bytes = self.get_bytes(now)
             base_bytes = max(window_bytes, min(blocking_bytes, rate * _MAX_BASE_SECONDS))
             self._trial = _Trial(
-                max(window_bytes, blocking_bytes) + base_bytes * (growth - 1),
-                now + trial_seconds + _TRIAL_ROUND_TRIP_COUNT * round_trip_seconds,
-                self.meter.totals,
-                self._link_meter.totals,
-                rate,
-                link_rate,
-                transfer_count,
-                min_gain,
+                window_bytes=max(window_bytes, blocking_bytes) + base_bytes * (growth - 1),
+                ends_at=now + trial_seconds + _TRIAL_ROUND_TRIP_COUNT * round_trip_seconds,
+                totals=self.meter.totals,
+                rate=rate,
+                transfer_count=transfer_count,
+                reference_meter=meter,
+                reference_totals=meter.totals,
+                reference_rate=reference_rate,
+                min_gain=min_gain,
             )
+
+    def _finish_trial(
+        self, trial: _Trial, is_blocking: bool, now: float
+    ) -> tuple[float, float] | None:
+        """Return its means if the link may carry still more."""
+        self._trial = None
+        rate, transfer_count = self.meter.totals.compute_means(trial.totals)
+        reference_rate = trial.reference_meter.totals.compute_means(trial.reference_totals)[0]
+        count_ratio = transfer_count / max(trial.transfer_count, 1.0)
+        min_gain = max(trial.rate * (max(_MIN_GAIN, math.sqrt(count_ratio)) - 1), trial.min_gain)
+        if min(rate - trial.rate, reference_rate - trial.reference_rate) > min_gain:
+            self._learned_bytes = trial.window_bytes
+            known_rate = self._failed_rate if self.is_saturated(now) else 0.0
+            if not _FULL_RATE_SHARE * known_rate < reference_rate < _MIN_GAIN * known_rate:
+                self._failed_at = -math.inf
+                return rate, transfer_count
+            self._failed_at = now  # It has only restored the rate.
+        elif count_ratio > _MIN_GAIN or is_blocking:
+            self._failed_at, self._failed_rate = now, (trial.reference_rate + reference_rate) / 2
+            if trial.reference_meter is self._link_meter:
+                self.saturated_rate = self._failed_rate
+        return None

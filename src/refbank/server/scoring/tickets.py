@@ -21,6 +21,7 @@ class Sender:
     round_trip_seconds: float = math.inf  # the least one seen
     rate: float = math.inf  # of its last body, in bytes per second
     is_slow: bool = False  # Its last body stalled, or a far faster one overtook it.
+    keepalive_at: float = 0.0  # of the next one
     credit_count: int = 0
     waiting_count: int = 0  # of its tickets
 
@@ -41,7 +42,7 @@ class Ticket:
     deliver_decision: Callable[[Ticket, OverloadedError | None], None] | None = None
     send_keepalive: Callable[[], None] | None = None  # Any thread may call it.
     # Set by the GrantQueue.
-    keepalive_at: float | None = None
+    tick_count: int = 0
     expires_at: float = math.inf  # of its wait
     started_at: float = math.inf
     received_bytes: int = 0

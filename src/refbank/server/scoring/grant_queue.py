@@ -62,6 +62,10 @@ class _Lane:
         self.progressed_at = -math.inf  # when bytes last arrived
         self.waiting_since, self.refused_at, self.refused_share = math.inf, -math.inf, 0.0
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self.transfers or self.waiting.count)
+
     def count_blocking_bytes(self, byte_count: float, now: float) -> float:
         """Return the bytes that would share the link with a new body, or 0 if it has room."""
         window_bytes = self.window.get_bytes(now)
@@ -88,7 +92,7 @@ class GrantQueue:
         self._has_search_room, self._meter = has_search_room, RateMeter()
         self._live = _Lane(LinkWindow(self._meter, min_share=_MIN_LIVE_SHARE))
         self._slow = _Lane(LinkWindow(self._meter, claimed_share=_MAX_SLOW_SHARE))
-        self._background = _Lane(LinkWindow(self._meter))
+        self._background = _Lane(LinkWindow(None))  # To the others, it is like a download.
         self._all_lanes = self._live, self._slow, self._background
         self._lanes: dict[Ticket, _Lane] = {}  # of those that wait or are in transit
         self._polled_at = self._challenged_at = -math.inf
@@ -152,8 +156,9 @@ class GrantQueue:
 
     def _update_meters(self, lane: _Lane, byte_count: int, now: float) -> None:
         count, lane.progressed_at = len(lane.transfers), now if byte_count else lane.progressed_at
-        lane.window.meter.update(byte_count, count, count + lane.waiting.count > 0, now)
-        self._meter.update(byte_count, 0, bool(self._lanes), now)
+        lane.window.meter.update(byte_count, count, lane.is_busy, now)
+        if lane is not self._background:
+            self._meter.update(byte_count, 0, self._live.is_busy or self._slow.is_busy, now)
 
     def _add_transfer(self, ticket: Ticket, lane: _Lane, now: float) -> None:
         self._lanes[ticket] = lane

@@ -91,16 +91,17 @@ class _Trial(NamedTuple):
 
 
 class LinkWindow:
-    """The window of some of the transfers that `link_meter` measures."""
+    """The window of some of the transfers that `link_meter` measures, if there is one."""
 
     def __init__(
-        self, link_meter: RateMeter, *, min_share: float = 0.0, claimed_share: float = 0.0
+        self, link_meter: RateMeter | None, *, min_share: float = 0.0, claimed_share: float = 0.0
     ) -> None:
         """The window is always large enough for `min_share` of the link's rate.
 
         Beyond `claimed_share` of that rate, what a trial takes from other transfers is no gain.
         """
-        self.meter, self._link_meter = RateMeter(), link_meter
+        self.meter = RateMeter()
+        self._link_meter = link_meter or self.meter
         self._min_share, self._claimed_share = min_share, claimed_share
         self.saturated_rate: float | None = None  # of the link, in the last failed trial
         self._trial: _Trial | None = None
@@ -137,8 +138,12 @@ class LinkWindow:
     def get_bytes(self, now: float) -> float:
         if self._trial is not None:
             return self._trial.window_bytes
-        min_bytes = 1 if self.is_saturated(now) else _MIN_UNSATURATED_BYTES
         rate = max(self.meter.get_rate(), self._link_meter.get_rate() * self._min_share)
+        min_bytes = _MIN_UNSATURATED_BYTES
+        if self.is_saturated(
+            now
+        ):  # A dip would otherwise shrink the window, and so prolong itself.
+            rate, min_bytes = max(rate, self.meter.get_long_rate()), 1
         return max(rate * self._target_seconds, self._learned_bytes, min_bytes)
 
     def adjust(

@@ -227,6 +227,20 @@ def test_oldest_long_search_gets_all_workers_but_those_that_start_the_next_two()
     assert node.queue.list_other_batches(first) == others
 
 
+@pytest.mark.parametrize(
+    ("seconds", "priority", "expected_count"),
+    [(0.004, "live", 0), (0.048, "live", 3), (0.2, "live", 7), (0.2, "background", 6)],
+)
+def test_idle_workers_join_a_search_at_once(seconds, priority, expected_count):
+    node, flow = SimulatedNode(8), ("s", priority, "door")
+    node.run(1.0, (1.0, flow, seconds))
+    node.submit_job(flow)
+    batch, _ = node.queue.claim_work(7)
+    batch.is_joinable = True
+    assert node.queue.claim_idle_workers(batch, 7, 7) == expected_count == batch.worker_count - 1
+    assert not node.queue.has_work(7 - expected_count) or expected_count == 7
+
+
 @pytest.mark.parametrize(("worker_count", "is_delayed"), [(16, False), (4, True)])
 def test_station_of_a_heavy_part_type_is_ordinary_on_a_large_node(worker_count, is_delayed):
     node, heavy = SimulatedNode(worker_count), ("heavy", "live", "hood")

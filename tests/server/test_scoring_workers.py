@@ -16,7 +16,7 @@ import pytest
 from refbank.compute.threads import get_job_runner
 from refbank.errors import InvalidInputError, OverloadedError, RefbankError
 from refbank.search import Cancellation, ExactIndex, prepare_indexes, search_indexes
-from refbank.search.cpu.query import workspace
+from refbank.search.cpu.query import query, workspace
 from refbank.server.scoring import fair_queue, workers
 from refbank.server.scoring.searches import CallAbandonedError, SearchJob, search_jobs
 from refbank.testing.waiting import wait_until
@@ -44,6 +44,9 @@ class EndlessSlice:
             pass
         self.cpu_seconds += seconds
         return self.cancellation.is_cancelled
+
+    def prepare_call(self, seconds, other_jobs):
+        return functools.partial(self, seconds, other_jobs)
 
 
 class Node:
@@ -189,6 +192,26 @@ def test_invalid_part_is_refused_without_those_that_were_merged_with_it(node, mo
         np.testing.assert_array_equal(outcomes[job], search_indexes(node.indexes, job.patches))
 
 
+@pytest.mark.parametrize("leaves_core_free", [False, True])
+def test_owner_prepares_staggered_slices_for_the_idle_workers(node, monkeypatch, leaves_core_free):
+    monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
+    calls, prepare_call = [], query._SearchSlice.prepare_call
+
+    def record_call(job_slice, seconds, *arguments):
+        calls.append((threading.get_ident(), seconds))
+        return prepare_call(job_slice, seconds, *arguments)
+
+    monkeypatch.setattr(query._SearchSlice, "prepare_call", record_call)
+    node.start(4)
+    node.workers.leaves_core_free = leaves_core_free
+    wait_until(lambda: len(node.workers._idle_inboxes) == 4)
+    assert node.submit_job("s", PARTS[0]) is node.check_next_outcome()
+    thread_ids, durations = zip(*calls[: 3 - leaves_core_free], strict=True)
+    assert len(set(thread_ids)) == 1 and len(set(durations)) == 3 - leaves_core_free
+    assert max(durations) == pytest.approx(workers._JOINED_SLICE_SECONDS)
+    wait_until(lambda: len(node.workers._idle_inboxes) == 4)
+
+
 def test_no_wake_up_is_lost_when_a_core_is_left_free(node):
     node.start(2)
     for index, part in enumerate(5 * list(PARTS)):
@@ -272,5 +295,5 @@ def test_workers_pause_only_above_their_limit(monkeypatch, utilization, expected
     monkeypatch.setattr(workers, "time", clock)
     pool.get_utilization, pool._queue = lambda: utilization, Mock()
     pool.limit_utilization(0.25)
-    pool._run_slice(Mock(is_joinable=True), workers._Search([]), functools.partial(bool, True))
+    pool._run_slice(workers._Call(Mock(is_joinable=True), workers._Search([]), None, lambda: True))
     assert [seconds / 0.0625 for seconds in pauses] == expected_pauses

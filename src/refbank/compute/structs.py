@@ -11,7 +11,7 @@ structs, and `pointer + i` advances a pointer by i elements.
 from __future__ import annotations
 
 import operator
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from struct import pack, pack_into
 from typing import Any
 
@@ -33,6 +33,7 @@ Pointer = Any
 StructPointer = Any
 
 CACHE_LINE_BYTES = 64
+_PADDING = bytes(2 * CACHE_LINE_BYTES)  # Processors fetch lines in pairs.
 _BYTE_POINTER = ir.IntType(8).as_pointer()
 
 
@@ -83,7 +84,7 @@ class Struct:
                     for name, dtype in struct_type.target_dtypes.items()
                 ],
             )
-        self._bytes = np.frombuffer(content, np.uint8)
+        self._bytes = copy_to_own_lines(content)
 
     @cached_property
     def address(self) -> int:
@@ -119,9 +120,20 @@ def create_struct(struct_type: StructType, **fields: Any) -> Struct:
     return Struct(struct_type, [fields])
 
 
-def run_kernel_on_structs(kernel: Kernel, structs: Sequence[Struct]) -> None:
-    """Call an entry point with the records of all `structs`. NumPy would release the GIL."""
-    kernel(np.frombuffer(bytearray().join([struct._bytes.data for struct in structs]), np.uint8))
+def bind_structs(kernel: Kernel, structs: Sequence[Struct]) -> Callable[[], None]:
+    """Return a call of an entry point with the records of all `structs`, which it keeps alive."""
+    records = copy_to_own_lines(b"".join([struct._bytes.data for struct in structs]))
+
+    def run_kernel(_owners: Sequence[Struct] = structs) -> None:
+        kernel(records)
+
+    return run_kernel
+
+
+def copy_to_own_lines(content: bytes | bytearray, dtype: DTypeLike = np.uint8) -> NDArray[Any]:
+    """Return a copy that shares no cache line with other memory. NumPy would release the GIL."""
+    buffer = bytearray().join([_PADDING, content, _PADDING])
+    return np.frombuffer(memoryview(buffer)[len(_PADDING) : -len(_PADDING)], dtype)
 
 
 def _get_address(value: Any, dtype: Any) -> Any:

@@ -33,6 +33,9 @@ class Slice(Protocol):
         thread that has started this job then returns as soon as it is finished.
         """
 
+    def prepare_call(self, seconds: float, other_jobs: Sequence[Any]) -> Callable[[], bool]:
+        """Return one such call for a joining thread, which then needs almost no Python to start."""
+
 
 JobRunner = Callable[[Slice], None]  # returns once one of the calls has returned True
 

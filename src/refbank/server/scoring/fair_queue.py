@@ -393,6 +393,14 @@ class FairQueue(Generic[J]):
             return batch, False
         return (self._start_batch(self.waiting[0], idle_count), True) if self.waiting else None
 
+    def claim_idle_workers(self, batch: Batch[J], max_count: int, idle_count: int) -> int:
+        """Return how many of `idle_count` idle workers join `batch` for one slice."""
+        count = 0
+        while count < max_count and self._find_joinable_batch(idle_count - count - 1) is batch:
+            batch.worker_count += 1
+            count += 1
+        return count
+
     def list_other_batches(self, batch: Batch[J]) -> list[Batch[J]]:
         """Return the batches on which a worker of `batch` works while that one has no task."""
         if batch.planned_worker_count <= 1:

@@ -15,7 +15,7 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import cast
+from typing import NamedTuple, cast
 
 from refbank.compute.threads import Slice, redirect_threads
 from refbank.errors import InvalidInputError, RefbankError
@@ -31,6 +31,9 @@ from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJo
 # Each slice ends with about 0.1 ms of Python and an exchange of the GIL. A live part may have to
 # wait for a slice of a joining worker, or of a delayed search.
 _OWN_SLICE_SECONDS, _JOINED_SLICE_SECONDS, _DELAYED_SLICE_SECONDS = 0.025, 0.008, 0.003
+# The workers of a long search return at different times, so one is free this often even if their
+# slices are longer. A slice ends before its worker has finished all the searches that it knows.
+_RETURN_INTERVAL_SECONDS, _SEARCHES_PER_SLICE = 0.0015, 1.5
 _MAX_PAUSE_SECONDS = 0.5  # after one slice
 _MAX_DEPTH = 16  # of searches on one worker's stack
 
@@ -62,6 +65,18 @@ class _Search:
         self.cancellation.cancel()
 
 
+class _Call(NamedTuple):
+    """One slice of a search."""
+
+    batch: Batch[Job]
+    search: _Search
+    job_slice: Slice | None
+    run_slice: Callable[[], bool]
+
+
+_Inbox = queue.SimpleQueue[_Call | None]  # of an idle worker; with None, it claims work itself
+
+
 class _WorkerState(threading.local):
     depth = 0
     delayed_depth = 0  # the nested jobs that were delayed when they started
@@ -81,10 +96,14 @@ class ScoringWorkers:
         self._lock, self._queue = create_contended_lock(), FairQueue[Job](thread_count)
         self._searches: dict[Batch[Job], _Search] = {}
         self._is_stopped, self._state, self._max_utilization = False, _WorkerState(), math.inf
-        self._idle_count, self._is_waking, self._wakeups = 0, False, queue.SimpleQueue[None]()
+        self._inboxes = [_Inbox() for _ in range(thread_count)]
+        self._idle_inboxes: list[_Inbox] = []  # The last one's worker has the warmest caches.
+        self._is_waking = False
         self._threads = [
-            threading.Thread(target=self._run_worker, name=f"scoring-{index}", daemon=True)
-            for index in range(thread_count)
+            threading.Thread(
+                target=self._run_worker, args=[inbox], name=f"scoring-{index}", daemon=True
+            )
+            for index, inbox in enumerate(self._inboxes)
         ]
 
     def start(self) -> None:
@@ -98,8 +117,8 @@ class ScoringWorkers:
             self._is_stopped, WORKSPACE_RESERVE.count = True, 0
             for search in self._searches.values():
                 search.cancellation.cancel()
-        for _ in self._threads:
-            self._wakeups.put(None)
+        for inbox in self._inboxes:
+            inbox.put(None)
         for thread in self._threads:
             thread.join(1.0)
 
@@ -152,45 +171,58 @@ class ScoringWorkers:
 
     # The workers
 
+    def _count_idle_workers(self) -> int:
+        return len(self._idle_inboxes) + self._is_waking - self.leaves_core_free
+
     def _wake_worker(self) -> None:
         """Call it under the lock. Each worker that finds work wakes the next one."""
-        count = self._idle_count - self.leaves_core_free
+        count = self._count_idle_workers()
         if count > 0 and not self._is_waking and self._queue.has_work(count):
             self._is_waking = True
-            self._wakeups.put(None)
+            self._idle_inboxes.pop().put(None)
 
-    def _run_worker(self) -> None:
+    def _start_idle_workers(self, batch: Batch[Job]) -> None:
+        """Call it under the lock. Workers that woke each other would start 0.5 ms apart."""
+        idle_count = self._count_idle_workers()
+        count = self._queue.claim_idle_workers(batch, idle_count - self._is_waking, idle_count)
+        for index in range(count):
+            # They must not all return at once, and then wait for the GIL.
+            seconds = self._compute_joined_seconds(batch) * (count - index) / count
+            call = self._create_call(batch, seconds, is_prepared=True)
+            self._idle_inboxes.pop().put(call)
+
+    def _run_worker(self, inbox: _Inbox) -> None:
         self._state.busy_since = time.monotonic()
         while not self._is_stopped:
             try:
-                self._run_next_step()
+                self._run_next_step(inbox)
             except Exception:
                 logger.exception("a scoring worker failed")
 
-    def _run_next_step(self) -> None:
+    def _run_next_step(self, inbox: _Inbox) -> None:
+        call = None
         with self._lock:
-            idle_count = self._idle_count - self.leaves_core_free
+            idle_count = self._count_idle_workers()
             if (work := self._queue.claim_work(idle_count) if idle_count >= 0 else None) is None:
-                self._idle_count += 1
+                self._idle_inboxes.append(inbox)
             else:
                 self._wake_worker()
                 if not work[1]:
-                    search = self._searches[work[0]]
-                    run_slice = self._prepare_slice(work[0], _JOINED_SLICE_SECONDS)
+                    call = self._create_call(work[0], self._compute_joined_seconds(work[0]))
         if work is None:
-            wait_for_item(self._wakeups)
+            call = wait_for_item(inbox)
             self._state.busy_since = time.monotonic()
-            with self._lock:
-                self._idle_count, self._is_waking = self._idle_count - 1, False
-            return
-        if work[1]:
+        if call is not None:
+            try:
+                self._run_slice(call)
+            finally:
+                with self._lock:
+                    call.batch.worker_count -= 1
+        elif work is not None:
             self._run_batch(work[0])
-            return
-        try:
-            self._run_slice(work[0], search, run_slice)
-        finally:
+        else:
             with self._lock:
-                work[0].worker_count -= 1
+                self._is_waking = False
 
     def _charge_batch(self, batch: Batch[Job], seconds: float) -> float:
         """Call it under the lock. Return the time."""
@@ -199,17 +231,26 @@ class ScoringWorkers:
         state.busy_since = now
         return now
 
-    def _prepare_slice(self, batch: Batch[Job], seconds: float) -> functools.partial[bool]:
+    def _compute_joined_seconds(self, batch: Batch[Job]) -> float:
+        seconds = _SEARCHES_PER_SLICE * batch.estimated_seconds / self.thread_count
+        max_seconds = _RETURN_INTERVAL_SECONDS * min(batch.worker_count, self.thread_count)
+        return max(min(seconds, max_seconds), _JOINED_SLICE_SECONDS)
+
+    def _create_call(self, batch: Batch[Job], seconds: float, is_prepared: bool = False) -> _Call:
         """Call it under the lock."""
         if self._queue.expects_ordinary_jobs(time.monotonic()):
-            seconds = max(min(seconds, batch.ordinary_seconds), _DELAYED_SLICE_SECONDS)
+            seconds = min(seconds, max(batch.ordinary_seconds, _DELAYED_SLICE_SECONDS))
         batches = batch, *self._queue.list_other_batches(batch)
-        run_slice, *others = (cast(Slice, self._searches[b].run_slice) for b in batches)
-        return functools.partial(run_slice, seconds, others)
+        job_slice, *others = (cast(Slice, self._searches[b].run_slice) for b in batches)
+        run_slice = (
+            job_slice.prepare_call(seconds, others)
+            if is_prepared
+            else functools.partial(job_slice, seconds, others)
+        )
+        return _Call(batch, self._searches[batch], job_slice, run_slice)
 
-    def _run_slice(
-        self, batch: Batch[Job], search: _Search, run_slice: functools.partial[bool]
-    ) -> bool:
+    def _run_slice(self, call: _Call) -> bool:
+        batch, search, job_slice, run_slice = call
         seconds, is_finished = self._state.take_seconds(), run_slice()
         # The kernel counts its own time, since it serves several searches.
         slice_seconds, limit = seconds + self._state.take_seconds(), self._max_utilization
@@ -218,7 +259,7 @@ class ScoringWorkers:
         with self._lock:
             now = self._charge_batch(batch, seconds + search.take_kernel_seconds())
             if is_finished:
-                batch.is_joinable &= search.run_slice is not run_slice.func
+                batch.is_joinable &= search.run_slice is not job_slice
             elif len(batch.jobs) > 1 and batch.has_overrun:
                 search.is_split = True
                 search.cancellation.cancel()
@@ -232,16 +273,17 @@ class ScoringWorkers:
         job_slice.thread_count = max(min(batch.planned_worker_count, self.thread_count), 1)
         with self._lock:
             search.run_slice, search.charged_seconds, batch.is_joinable = job_slice, 0.0, True
+            self._start_idle_workers(batch)
             self._wake_worker()
-            run_slice = self._prepare_slice(batch, _OWN_SLICE_SECONDS)
-        while not self._run_slice(batch, search, run_slice):
+            call = self._create_call(batch, _OWN_SLICE_SECONDS)
+        while not self._run_slice(call):
             self._run_urgent_jobs(batch)
             with self._lock:
-                run_slice = self._prepare_slice(batch, _OWN_SLICE_SECONDS)
+                call = self._create_call(batch, _OWN_SLICE_SECONDS)
 
     def _end_slice(self, batch: Batch[Job], search: _Search) -> None:
         """Treat the search's work outside a kernel call like one of its slices."""
-        self._run_slice(batch, search, functools.partial(bool, False))
+        self._run_slice(_Call(batch, search, None, lambda: False))
         self._run_urgent_jobs(batch)
 
     def _run_urgent_jobs(self, batch: Batch[Job]) -> None:

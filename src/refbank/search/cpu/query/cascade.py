@@ -8,7 +8,6 @@ from __future__ import annotations
 
 from typing import Any
 
-import numpy as np
 from numba import int64
 from numpy.typing import NDArray
 
@@ -23,7 +22,7 @@ from refbank.compute.simd import (
     prefetch_bytes,
     store_vector,
 )
-from refbank.compute.structs import StructPointer, view_struct
+from refbank.compute.structs import StructPointer, copy_to_own_lines, view_struct
 from refbank.search.cpu.format.layout import (
     BOX_LANES,
     LEAF_ROWS,
@@ -85,7 +84,7 @@ _NEW_SCHEDULE["step"] = START_STEP
 
 def create_schedule() -> NDArray[Any]:
     """Return the `SCHEDULE` of a search that has not started."""
-    return np.frombuffer(bytearray(_NEW_SCHEDULE.tobytes()), SCHEDULE.record_dtype)
+    return copy_to_own_lines(_NEW_SCHEDULE.tobytes(), SCHEDULE.record_dtype)
 
 
 def is_finished(schedule: NDArray[Any]) -> bool:

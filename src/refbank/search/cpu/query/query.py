@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from refbank.compute.compiler import compile_cached
 from refbank.compute.structs import (
     Struct,
+    bind_structs,
     create_struct,
-    run_kernel_on_structs,
     view_struct,
 )
 from refbank.compute.threads import get_job_runner, map_in_threads, run_on_threads
@@ -295,7 +295,12 @@ class _SearchSlice:
         return float(self._schedule["cpu_nanoseconds"][0]) / 1e9
 
     def __call__(self, seconds: float, other_jobs: Sequence[_SearchSlice] = ()) -> bool:
-        is_owner, jobs = threading.get_ident() == self._owner_id, (self, *other_jobs)
+        return self.prepare_call(seconds, other_jobs, threading.get_ident() == self._owner_id)()
+
+    def prepare_call(
+        self, seconds: float, other_jobs: Sequence[_SearchSlice], is_owner: bool = False
+    ) -> Callable[[], bool]:
+        jobs = (self, *other_jobs)
         fields: dict[str, Struct | int] = {"slice_nanoseconds": int(1e9 * seconds)}
         # The slots in the search's own workspace are shared, so it serves no other search.
         if borrows := bool(other_jobs) or not is_owner:
@@ -308,10 +313,15 @@ class _SearchSlice:
             )
             for job in jobs
         ]
-        run_kernel_on_structs(search_batch, searches)
-        if borrows:
-            release_workspace(sizes, workspace)
-        return is_finished(self._schedule)
+        run_kernel = bind_structs(search_batch, searches)
+
+        def run_call() -> bool:
+            run_kernel()
+            if borrows:
+                release_workspace(sizes, workspace)
+            return is_finished(self._schedule)
+
+        return run_call
 
 
 def prepare_homes(scope: Scope, thread_count: int, cancellation: Cancellation) -> None:

@@ -197,6 +197,11 @@ def _defer_cell(search: StructPointer, subindex: StructPointer, active: StructPo
 
 
 @compile_inline
+def _has_one_ball(subindex: StructPointer) -> bool:
+    return bool(subindex.partition.cell_count == 1 and not subindex.has_separators)
+
+
+@compile_inline
 def _copy_cell(source: StructPointer, target: StructPointer) -> None:
     target.subindex, target.cell, target.column = source.subindex, source.cell, source.column
     target.is_seed_only, target.is_split = source.is_seed_only, source.is_split
@@ -271,8 +276,11 @@ def list_cells(search: StructPointer) -> int:
             if counts[first_column + cell_index]:
                 active = search.shared.unordered_cells[cell_count]
                 active.subindex, active.cell = subindex_number, cell_index
-                active.column, cell_count = first_column + cell_index, cell_count + 1
+                active.column = first_column + cell_index
                 is_deferred = may_defer and _defer_cell(search, subindex, active)
+                if is_deferred and subindex_number == 0 and _has_one_ball(subindex):
+                    continue  # The containing round begins with this cell, and seeds its members.
+                cell_count += 1
                 active.is_seed_only = is_deferred or search.is_seed_only != 0
                 group_count = 0 if active.is_seed_only else count_groups(subindex, cell_index)
                 active.cost = (SLOT_COST + BOX_LANES * group_count) * counts[active.column]

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import json
 import shutil
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -20,6 +20,7 @@ from refbank.server.etcd.failures import (
     may_discard_directory,
 )
 from refbank.server.etcd.process import EtcdProcess
+from refbank.storage import etcd_revisions
 from refbank.storage.etcd_client import EtcdClient
 from refbank.storage.etcd_revisions import BARRIER, RevisionCheck
 
@@ -143,6 +144,26 @@ async def test_a_lagging_member_is_not_reported_as_corrupt(has_revision_after_ba
     expectation = pytest.raises(UnavailableError, match="corrupt")
     with contextlib.nullcontext() if has_revision_after_barrier else expectation:
         await RevisionCheck(client).confirm_revisions("source", ["k"], 7, {"k": 7})
+
+
+async def test_few_calls_wait_for_a_member_that_has_long_confirmed_nothing(monkeypatch):
+    clock, client = Mock(now=0.0), Mock(call_other_member=AsyncMock(side_effect=TimeoutError))
+    monkeypatch.setattr(etcd_revisions, "time", Mock(monotonic=lambda: clock.now))
+    check = RevisionCheck(client)
+
+    async def count_checks(seconds):
+        client.call_other_member.reset_mock()
+        for _ in range(10 * seconds):
+            clock.now += 0.1
+            await check.confirm_revisions("source", ["k"], 7, {"k": clock.now})
+        return client.call_other_member.call_count
+
+    assert await count_checks(4) == 40
+    await count_checks(2)
+    assert 3 <= await count_checks(10) <= 5
+    client.call_other_member.side_effect = None
+    await count_checks(3)
+    assert await count_checks(1) == 10
 
 
 def test_restarts_back_off_up_to_a_limit():

@@ -8,6 +8,8 @@ from __future__ import annotations
 
 import asyncio
 import base64
+import math
+import time
 from collections.abc import Mapping, Sequence
 
 from refbank.errors import UnavailableError
@@ -21,6 +23,7 @@ BARRIER: Json = {
 }
 _FUTURE_REVISION = "future revision"
 _TIMEOUT_SECONDS = 1.5
+_SILENCE_SECONDS, _PROBE_INTERVAL_SECONDS = 5.0, 2.0
 _MAX_CONFIRMED_KEY_COUNT = 100_000
 
 
@@ -48,6 +51,18 @@ class RevisionCheck:
     def __init__(self, client: EtcdClient) -> None:
         self._client = client
         self._confirmed: dict[str, int] = {}  # the last revision of each key that two members had
+        # The first and the last of the consecutive checks that no other member has answered.
+        self._first_timeout_at, self._last_timeout_at = math.inf, -math.inf
+        self._probed_at = -math.inf
+
+    def _should_skip_check(self) -> bool:
+        """A check that no member answers passes, so while none does, few calls wait for one."""
+        now = time.monotonic()
+        is_silent = self._last_timeout_at - self._first_timeout_at > _SILENCE_SECONDS
+        if is_silent and now - self._probed_at < _PROBE_INTERVAL_SECONDS:
+            return True
+        self._probed_at = now
+        return False
 
     async def _read_keys(self, endpoint: str, reads: list[Json]) -> Json:
         """A member that only lags has the revision once a write has passed through its log."""
@@ -65,7 +80,7 @@ class RevisionCheck:
 
         Raises UnavailableError if other members answer, and none of them agrees.
         """
-        if expected.items() <= self._confirmed.items():
+        if expected.items() <= self._confirmed.items() or self._should_skip_check():
             return
         options = {"revision": revision, "keys_only": True}
         reads = [{"request_range": encode_range(key) | options} for key in keys]
@@ -85,12 +100,16 @@ class RevisionCheck:
             async with asyncio.timeout(_TIMEOUT_SECONDS):
                 await self._client.call_other_member(compare_with_member, source)
         except (UnavailableError, TimeoutError):
+            self._last_timeout_at = time.monotonic()
+            self._first_timeout_at = min(self._first_timeout_at, self._last_timeout_at)
             if dissenters:
+                self._first_timeout_at = math.inf
                 raise UnavailableError(
                     f"etcd at {source} and at {dissenters[0]} differ at revision={revision}; the "
                     "database of one of them is corrupt"
                 ) from None
             return
+        self._first_timeout_at = math.inf
         if len(self._confirmed) > _MAX_CONFIRMED_KEY_COUNT:
             self._confirmed.clear()
         self._confirmed.update(expected)

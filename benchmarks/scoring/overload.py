@@ -47,11 +47,16 @@ class Group(msgspec.Struct, forbid_unknown_fields=True):
     megabits: float = 0.0  # of the group's own link
     round_trip_ms: float = 0.0
     pause_seconds: float = 0.0  # Its process stops for this long, after each second.
+    cores: str = ""  # as for taskset
     source: str = ""  # the directory of the refbank package that it runs
 
 
 def parse_group(text):
     return msgspec.convert(dict(item.split("=") for item in text.split(",")), Group, strict=False)
+
+
+def get_affinity_prefix(cores):
+    return ["taskset", "-c", cores] if cores else []
 
 
 def limit_link(prefix, device, megabits, queue_ms):
@@ -109,7 +114,7 @@ def start_group(index, group, rates, cluster, network, options):
         "seed": [options.seed, index],
     }
     process = subprocess.Popen(
-        [*prefix, sys.executable, "-P", overload_load.__file__],
+        [*prefix, *get_affinity_prefix(group.cores), sys.executable, "-P", overload_load.__file__],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
@@ -128,14 +133,14 @@ def format_percentiles(seconds):
     )
 
 
-def report_group(index, records, link_rate, options):
+def report_group(name, records, link_rate, options):
     arrivals, latencies, is_scored = np.array(records).T
     for phase in np.unique(arrivals // options.seconds):
         is_own = arrivals // options.seconds == phase
         is_answered = is_own & (is_scored > 0)
         is_settled = is_answered & (arrivals > phase * options.seconds + 5)
         print(
-            f"group {index} phase {phase:.0f}: {is_answered.sum()} of {is_own.sum()} scored, "
+            f"{name} phase {phase:.0f}: {is_answered.sum()} of {is_own.sum()} scored, "
             f"{is_answered.sum() / options.seconds / link_rate:.0%} of the link; p50, p99 "
             f"{format_percentiles(latencies[is_answered])} ms, after 5 s "
             f"{format_percentiles(latencies[is_settled])}; refused after "
@@ -167,12 +172,19 @@ def run_groups(cluster, network, options):
         time.sleep(0.1)
     for process in processes:
         process.send_signal(signal.SIGCONT)
-    records = [json.loads(process.stdout.readline()) for process in processes]
+    results = [json.loads(process.stdout.readline()) for process in processes]
+    records, client_seconds, connection_counts = zip(*results, strict=True)
     cpu_seconds += sum(sum(node.cpu_times()[:2]) for node in nodes)
     for index, link_rate in enumerate(link_rates):
-        report_group(index, records[index], link_rate, options)
+        report_group(f"group {index}", records[index], link_rate, options)
+    if len(groups) > 1 and len(set(link_rates)) == 1:
+        report_group("all", [record for group in records for record in group], link_rate, options)
     scored_count = sum(is_scored for group in records for _, _, is_scored in group)
-    print(f"{1e3 * cpu_seconds / max(scored_count, 1):.2f} ms of the nodes' CPU for a scored part")
+    print(
+        f"CPU for a scored part: nodes {1e3 * cpu_seconds / max(scored_count, 1):.2f} ms, clients "
+        f"{1e3 * sum(client_seconds) / max(scored_count, 1):.2f} ms; "
+        f"{sum(connection_counts)} new connections"
+    )
 
 
 def main():
@@ -188,6 +200,8 @@ def main():
         "seconds": 15.0,
         "tcp": "bbr",
         "node-source": "",
+        "node-cores": "",  # for each scoring node, separated by slashes
+        "thread-count": 1,
         "seed": 1,
     }.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
@@ -203,6 +217,7 @@ def main():
     for name in names:
         route = "ip route add default via 192.168.251.254"
         run_command(*network.get_command_prefix(name), *route.split())
+    cores = ["", *np.resize(options.node_cores.split("/"), options.node_count)]
     with (
         tempfile.TemporaryDirectory() as directory,
         LocalCluster(
@@ -210,9 +225,11 @@ def main():
             nodes=specs,
             metadata="etcd",
             tls=True,
-            config_overrides={"scoring_thread_count": 1},
+            config_overrides={"scoring_thread_count": options.thread_count},
             environment={"PYTHONPATH": options.node_source} if options.node_source else None,
-            command_prefix=lambda index: network.get_command_prefix(names[index]),
+            command_prefix=lambda i: (
+                network.get_command_prefix(names[i]) + get_affinity_prefix(cores[i])
+            ),
         ) as cluster,
     ):
         admin, bank = cluster.create_client(), overload_load.create_bank(options.row_count)

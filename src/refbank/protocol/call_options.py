@@ -43,7 +43,7 @@ class Extension(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     # The parts that this request adds to the demand: 0 for a further attempt at one part, and more
     # if the client has dropped parts without sending them.
     offered_count: Annotated[int, Meta(ge=0, le=MAX_OFFERED_COUNT)] = 1
-    is_hedge: bool = False  # Another node has the request, so it waits for no grant.
+    is_optional: bool = False  # It waits for no grant, since another node has it or may take it.
     caller: Credential | None = None  # on whose behalf a gateway asks; only a node may set it
 
     @classmethod
@@ -64,7 +64,7 @@ class CallOptions:
     deadline: float | None = None  # by `time.monotonic`
     caller: Credential | None = None  # None: the credential of the connection
     offered_count: int = 1  # as in Extension, like the next
-    is_hedge: bool = False
+    is_optional: bool = False
 
     @property
     def timeout_seconds(self) -> float | None:
@@ -85,7 +85,7 @@ class CallOptions:
             priority=self.priority,
             timeout_seconds=self.timeout_seconds,
             offered_count=self.offered_count,
-            is_hedge=self.is_hedge,
+            is_optional=self.is_optional,
             caller=self.caller,
         )
         return EXTENSION_SEPARATOR + msgspec.json.encode(extension)

@@ -215,6 +215,12 @@ class NodeHealth:
         node = self._nodes[url]
         node.utilization, node.measured_at = utilization, time.monotonic()
 
+    def is_contended(self, url: str) -> bool:
+        """Return whether parts have recently had to wait for the node."""
+        node = self._nodes[url]
+        is_recent = time.monotonic() - node.measured_at < _UTILIZATION_LIFETIME_SECONDS
+        return is_recent and node.utilization >= 1
+
     def probe_failed_nodes(self, urls: Iterable[str], channel: Channel) -> None:
         for url in urls:
             is_due = time.monotonic() > self._nodes[url].retry_at

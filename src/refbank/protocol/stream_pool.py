@@ -39,7 +39,7 @@ _MAX_HANDSHAKE_COUNT = 2  # at a time
 OPEN_TIMEOUT_SECONDS = 15.0  # A node then closes a connection that has not authenticated.
 _ABANDONED_REPLY_SECONDS = 2.0
 # If more of an abandoned body is unsent after this time, a handshake costs the link less.
-_ABANDONED_BODY_SECONDS, _MAX_ABANDONED_BYTES = 0.05, 2**16
+_ABANDONED_BODY_SECONDS, _MAX_ABANDONED_BYTES = 0.5, 2**16
 _PERMISSIONS_DECODER = msgspec.json.Decoder(ReplyPermissions)
 
 

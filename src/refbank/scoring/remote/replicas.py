@@ -28,6 +28,8 @@ _OVERLOAD_SECONDS = 5.0  # after a refused body, patches go only to a node whose
 # A node that sends keepalives is only busy. Within this time, few of its parts are hedged, since
 # second copies would fill the other links too.
 _BUSY_NODE_SECONDS, _HEDGE_TOKENS_PER_ANSWER, _MAX_HEDGE_TOKENS = 1.0, 0.05, 3.0
+# After a node has let parts wait, announcements replace the probes, and a part is hedged later.
+_CONTENDED_SECONDS, _CONTENDED_HEDGE_SECONDS = 2.0, 0.3
 _REFUSAL_SECONDS = 2.0  # Shards are grouped without a refusing replica; above the retries' backoff.
 _PREPARED_REPLICA_COUNT = 3  # of each shard; a client adds the others one by one
 
@@ -85,7 +87,7 @@ class Replicas:
         self._estimates = {priority: LatencyEstimate() for priority in _MIN_HEDGE_SECONDS}
         # A node refuses each caller and priority separately. An entry ends with its overload.
         self._overloaded_until: dict[tuple[Priority, Credential | None], float] = {}
-        self._contended_until, self._hedge_tokens = 0.0, 0.0  # Two replicas are probed until then.
+        self._contended_until = self._shedding_until = self._hedge_tokens = 0.0
         self._refusing_until: dict[str, float] = {}  # by URL
 
     async def connect_to_replicas(self) -> None:
@@ -182,6 +184,10 @@ class Replicas:
                         raise OverloadedError(str(outcome), is_shedding=outcome.is_shedding)
         return min(backlogs.items(), key=lambda item: item[1]) if backlogs else (None, 0.0)
 
+    def _is_ready(self, url: str) -> bool:
+        is_healthy = self._health.get_status(url) is Status.HEALTHY
+        return is_healthy and self._health.is_connected(url, "frames")
+
     async def _delay_hedge(self, running_urls: set[str], requested_at: float) -> None:
         while any(map(self._health.has_keepalive, running_urls)):
             if self._hedge_tokens >= 1:
@@ -194,7 +200,7 @@ class Replicas:
     def _record_utilization(self, url: str, utilization: float) -> None:
         self._health.record_utilization(url, utilization)
         if utilization >= 1:
-            self._contended_until = time.monotonic() + _OVERLOAD_SECONDS
+            self._contended_until = time.monotonic() + _CONTENDED_SECONDS
 
     async def send_request(
         self,
@@ -230,7 +236,15 @@ class Replicas:
         encode_probe = functools.partial(
             dataclasses.replace(options, deadline=None).encode_extension, request.part_type
         )
-        if is_overloaded or estimate.probe_gain_seconds > 0 or requested_at < self._contended_until:
+        offered_count = options.offered_count  # of the next attempt
+        refusal: OverloadedError | None = None  # of the last announcement
+        is_contended = requested_at < self._contended_until and options.priority == "live"
+        # It then waits only at the second replica. If all are shedding, one refusal is enough.
+        is_first_optional = is_contended and requested_at > self._shedding_until
+        is_first_optional &= len(urls) > 1 and self._is_ready(urls[1])
+        if is_contended:
+            hedge_seconds = max(hedge_seconds, _CONTENDED_HEDGE_SECONDS)
+        elif is_overloaded or estimate.probe_gain_seconds > 0:
             healthy_urls = [
                 url
                 for url in urls[:2]
@@ -248,19 +262,20 @@ class Replicas:
                 return sorted(urls, key=lambda url: url != probed_url)
             if time.monotonic() - requested_at > OUTAGE_TIMEOUT_SECONDS:
                 self._routes.request_refresh()
-            return self._list_urls(request, refusing_urls)
+            next_urls = self._list_urls(request, refusing_urls)
+            if refusal is not None and refusal.is_shedding and not running_urls:
+                return [u for u in next_urls if self._is_ready(u) and not health.is_contended(u)]
+            return next_urls
 
         async def request_scores(url: str) -> ScoreResult:
-            nonlocal attempt_count
+            nonlocal attempt_count, offered_count, refusal
             attempt_count += 1
-            attempt_options = options
+            own_count, offered_count = offered_count, 0
+            is_optional = is_first_optional and attempt_count == 1
             try:
-                if attempt_count > 1:
+                if attempt_count > 1 and (refusal is None or running_urls):
                     await self._delay_hedge(running_urls, requested_at)
-                    is_hedge = not all(map(health.is_down, running_urls))
-                    attempt_options = dataclasses.replace(
-                        options, offered_count=0, is_hedge=is_hedge
-                    )
+                    is_optional = not all(map(health.is_down, running_urls))
                     outcome = await asyncio.shield(
                         health.start_probe(url, "frames", encode_probe())
                     )
@@ -268,6 +283,11 @@ class Replicas:
                         raise outcome
                     if running_urls:  # The late node's queue is probably as long.
                         await asyncio.sleep(outcome)
+                attempt_options = options
+                if is_optional or attempt_count > 1:
+                    attempt_options = dataclasses.replace(
+                        options, offered_count=own_count, is_optional=is_optional
+                    )
                 running_urls.add(url)
                 started_at = time.monotonic()
                 result, reply = await send_to_url(url, attempt_options)
@@ -275,6 +295,9 @@ class Replicas:
                 if isinstance(error, OverloadedError):  # Its reply tells if a refresh would help.
                     if options.priority == "live" and error.was_announced:
                         self._record_utilization(url, 1.0)
+                        refusal, offered_count = error, own_count if is_optional else 0
+                        if error.is_shedding:
+                            self._shedding_until = self._contended_until
                 else:
                     refusing_urls.add(url)
                     self._refusing_until[url] = time.monotonic() + _REFUSAL_SECONDS

@@ -120,6 +120,8 @@ class BodyAdmission:
     def start_body(self, byte_count: int, *, is_background: bool) -> None:
         """Raise OverloadedError if it has neither a grant nor a credit, and the link is full."""
         if self._ticket is not None and byte_count <= self._ticket.byte_count:
+            with self._grants as queue:
+                queue.record_first_bytes(self._ticket, time.monotonic())
             return
         self.finish_body(is_complete=False)
         expires_at, self._credit_expires_at = self._credit_expires_at, -math.inf
@@ -137,16 +139,16 @@ class BodyAdmission:
             has_credit = is_in_time and byte_count <= self._credit_bytes
             queue.start_ungranted_transfer(self._ticket, may_refuse=not has_credit, now=now)
 
-    def finish_body(self, *, is_complete: bool) -> float:
-        """End the open ticket, if any. Return the deadline of a complete body's announcement."""
+    def finish_body(self, *, is_complete: bool) -> float | None:
+        """End the open ticket, if any. Return the deadline of a complete body that had a grant."""
         ticket, self._ticket = self._ticket, None
         if ticket is None:
-            return math.inf
+            return None
         if not ticket.is_background:
             self._max_live_bytes = max(self._max_live_bytes, ticket.byte_count)
         with self._grants as queue:
             queue.finish_ticket(ticket, is_complete=is_complete, now=time.monotonic())
-        return ticket.deadline if is_complete else math.inf
+        return ticket.deadline if is_complete and ticket.deliver_decision else None
 
     def close(self) -> None:
         self.finish_body(is_complete=False)
@@ -188,6 +190,7 @@ async def read_admitted_body(
             if expects_continue(request):
                 ticket = admission.create_ticket(part_type.name, options, byte_count)
                 await _wait_for_grant(admission, ticket)
+                admission.start_body(byte_count, is_background=ticket.is_background)
             elif not content.is_eof():
                 admission.start_body(byte_count, is_background=options.priority == "background")
         except OverloadedError:

@@ -27,7 +27,7 @@ def create_options(extension: Extension, credential: Credential, patch_count: in
         None if seconds is None else time.monotonic() + seconds,
         extension.caller or credential,
         extension.offered_count,
-        extension.is_hedge,
+        extension.is_optional,
     )
 
 

@@ -159,7 +159,7 @@ class _Session(FrameConnection):
             self._admission.send_keepalive = send_keepalive
         # Of the open request:
         self._pending: SearchJob | Future[object] | _Announcement | None = None
-        self._started_at, self._part_type_name = 0.0, ""
+        self._started_at, self._part_type_name, self._was_granted = 0.0, "", False
 
     def renew_credit(self) -> Credit | None:
         return self._admission.renew_credit() if self._uses_grants else None
@@ -216,7 +216,10 @@ class _Session(FrameConnection):
         deadline = self._admission.finish_body(is_complete=len(frame.body) > 0)
         request, extension = _decode_header(frame)
         options = create_options(extension, self._credential, request.patch_count if request else 0)
-        if deadline < math.inf:  # The header's timeout includes the wait for the grant.
+        self._was_granted = deadline is not None
+        if (
+            deadline is not None and deadline < math.inf
+        ):  # The header's timeout includes the wait for the grant.
             options = dataclasses.replace(options, deadline=deadline)
         self._node.scoring.dispatchers.report_backlog(self.dispatcher)
         if request is None:
@@ -279,6 +282,7 @@ class _Session(FrameConnection):
             self.dispatcher,
             self._send_outcome,
         )
+        job.was_granted = self._was_granted
         job.receive_seconds = job.created_at - self.first_bytes_at
         self._node.scoring.submit_job(job, part_type.name, part_count, options)
         self._pending = job
@@ -292,7 +296,7 @@ class _Session(FrameConnection):
         self._pending = _Announcement(ticket, part_count, options)
         try:
             self.workers.check_account((options.caller.credential_id, options.priority))
-            if self._admission.request_grant(ticket, may_wait=not options.is_hedge):
+            if self._admission.request_grant(ticket, may_wait=not options.is_optional):
                 self._send_decision(ticket, None)
         except OverloadedError as error:
             self._send_decision(ticket, error)
@@ -306,7 +310,7 @@ class _Session(FrameConnection):
             self.expect_frame()
             return
         self.stop_request()
-        if not pending.options.is_hedge:  # Otherwise its part is not refused.
+        if not pending.options.is_optional:  # Otherwise its part is not refused.
             record_request(SHARD_SCORES_PATH, refusal.http_status, 0.0)
         self._send_refusal(refusal, was_announced=True)
 

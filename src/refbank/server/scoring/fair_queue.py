@@ -21,6 +21,7 @@ from refbank.protocol.scores import PATCHES_PER_PART, ProbeReply
 
 MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
 _GRANT_BACKLOG_SECONDS = 0.08  # Beyond it, parts wait at their senders. It keeps all workers busy.
+_MAX_GRANTED_BACKLOG_SECONDS = 1.0  # Granted bodies can arrive together, and late.
 _ANNOUNCEMENT_SECONDS = 0.015  # from a probe until its part has arrived, or went elsewhere
 
 # A load is in thread-seconds: the measured time, which decays, plus that of the open jobs.
@@ -105,6 +106,7 @@ class Job:
     workload: Hashable = None  # equal for jobs whose patches take a similar time
     patch_count: int = 0
     merge_key: Hashable = None  # equal for jobs that one search can answer; None for no other
+    was_granted: bool = False  # before its body was sent
     used_seconds: float = 0.0
     # Set by the queue.
     open_seconds: float = 0.0  # its part of its account's
@@ -303,8 +305,11 @@ class FairQueue(Generic[J]):
             min_seconds = self._min_allowed_seconds / _ALLOWED_JOB_COUNT
             _set_open_seconds(job, max(job.estimated_seconds, min_seconds))
         self._rank_job(job, now)
-        is_full = job.patch_count > 0 and self._check_backlog(account, job.rank, now)[1]
+        seconds, is_full = (
+            self._check_backlog(account, job.rank, now) if job.patch_count else (0, False)
+        )
         if not job.is_delayed:
+            is_full &= not job.was_granted or seconds > _MAX_GRANTED_BACKLOG_SECONDS
             self._ordinary_job_at = now
             if job.patch_count:
                 difference = job.estimated_seconds - self._ordinary_job_seconds

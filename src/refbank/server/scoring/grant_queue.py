@@ -16,7 +16,7 @@ from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateM
 from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
 
 TICK_SECONDS = 0.02
-_FIRST_KEEPALIVE_TICK, _KEEPALIVE_SECONDS = 2, 0.12  # of a ticket; between two to one sender
+_FIRST_KEEPALIVE_TICK, _KEEPALIVE_SECONDS = 8, 0.15  # of a ticket; between two to one sender
 _POLL_SECONDS = 0.05  # between two readings of the transfers' progress, while nobody waits
 _IDLE_SECONDS, _STALL_SECONDS, _FULL_STALL_SECONDS = 0.06, 0.25, 1.0  # without progress
 _MAX_STALLED_COUNT = 2  # of one sender's bodies
@@ -27,7 +27,9 @@ _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender'
 _ARRIVAL_SECONDS = 0.05  # after its grant, a body counts in the workers' backlog
 
 # A burst may wait. A queue that does not drain absorbs nothing, so it is then kept short.
-_BURST_SECONDS = 4.0
+_BURST_SECONDS = 1.0  # from the first wait; also the longest wait for the workers
+_MAX_LINK_WAIT_SECONDS, _MAX_BACKGROUND_WAIT_SECONDS = 2.0, 4.0
+_OVERLOAD_SECONDS = 4.0  # without bursts, after the refusal of a credential's only ticket
 _MAX_BURST_COUNT = 8  # of one sender's live parts; each costs it a connection
 _MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS, _WAIT_PART_COUNT = 0.15, 0.5, 6
 _SHEDDING_SHARE, _DECISION_COUNT = 0.2, 50  # of refusals, and over how many it is averaged
@@ -58,7 +60,9 @@ class _Lane:
         self.window, self.waiting = window, TicketQueue()
         self.transfers: set[Ticket] = set()
         self.transfer_bytes = 0  # their full sizes
+        self.flowing_count = 0  # of those whose first bytes have arrived
         self.few_ahead_at = -math.inf  # when a credential's only ticket last had few ahead of it
+        self.overloaded_at = -math.inf  # when such a ticket was last refused for those ahead
         self.progressed_at = -math.inf  # when bytes last arrived
         self.waiting_since, self.refused_at, self.refused_share = math.inf, -math.inf, 0.0
 
@@ -157,6 +161,7 @@ class GrantQueue:
     def _update_meters(self, lane: _Lane, byte_count: int, now: float) -> None:
         count, lane.progressed_at = len(lane.transfers), now if byte_count else lane.progressed_at
         lane.window.meter.update(byte_count, count, lane.is_busy, now)
+        lane.window.flow_meter.update(byte_count, 0, lane.flowing_count > 0, now)
         if lane is not self._background:
             self._meter.update(byte_count, 0, self._live.is_busy or self._slow.is_busy, now)
 
@@ -164,12 +169,14 @@ class GrantQueue:
         self._lanes[ticket] = lane
         lane.transfers.add(ticket)
         lane.transfer_bytes += ticket.byte_count
+        lane.flowing_count += ticket.is_flowing
         self._update_meters(lane, 0, now)
 
     def _remove_transfer(self, ticket: Ticket, byte_count: int, now: float) -> _Lane:
         lane = self._lanes.pop(ticket)
         lane.transfers.remove(ticket)
         lane.transfer_bytes -= ticket.byte_count
+        lane.flowing_count -= ticket.is_flowing
         self._update_meters(lane, byte_count, now)
         return lane
 
@@ -209,6 +216,13 @@ class GrantQueue:
         # On a full link, TCP's own unfairness stalls some bodies, and a dead sender costs nothing.
         return seconds > (_FULL_STALL_SECONDS if self._live.window.is_full(now) else _STALL_SECONDS)
 
+    def record_first_bytes(self, ticket: Ticket, now: float) -> None:
+        lane = self._lanes.get(ticket)
+        if lane is not None and ticket in lane.transfers and not ticket.is_flowing:
+            ticket.is_flowing = True
+            lane.flowing_count += 1
+            self._update_meters(lane, 0, now)
+
     def start_ungranted_transfer(self, ticket: Ticket, *, may_refuse: bool, now: float) -> None:
         """Count a body that has begun. Raise OverloadedError if its sender should be stopped."""
         lane = self._select_lane(ticket.sender, ticket.is_background)
@@ -221,6 +235,7 @@ class GrantQueue:
             is_full = blocking_bytes > max_bytes and len(lane.transfers) >= _MAX_UNGRANTED_COUNT
             if may_refuse and is_full and lane.window.is_saturated(now):
                 raise self._refuse_ticket(ticket, lane, now)
+        ticket.is_flowing = True
         self._start_transfer(ticket, lane, now)
 
     def _compare_rates(self, ticket: Ticket, now: float) -> None:
@@ -340,16 +355,17 @@ class GrantQueue:
         max_seconds = min(
             max(_WAIT_PART_COUNT * body_seconds, _MIN_WAIT_SECONDS), _MAX_WAIT_SECONDS
         )
-        is_burst = (
-            now - lane.waiting_since < _BURST_SECONDS and lane.refused_share <= _SHEDDING_SHARE
-        )
-        if not lane.waiting.has_credential(
-            ticket
-        ):  # Another one's flood is no reason to refuse it.
+        is_burst = now < lane.waiting_since + _BURST_SECONDS
+        if not lane.waiting.has_credential(ticket):  # Another one's flood does not count.
             is_burst |= now < lane.few_ahead_at + _BURST_SECONDS
+        elif lane.refused_share > _SHEDDING_SHARE:
+            is_burst = False
+        is_burst &= now > lane.overloaded_at + _OVERLOAD_SECONDS
         is_burst &= ticket.sender.waiting_count < _MAX_BURST_COUNT
-        if ticket.deliver_decision is not None and (is_burst or ticket.is_background):
-            max_seconds = _BURST_SECONDS
+        if ticket.deliver_decision is not None and ticket.is_background:
+            max_seconds = _MAX_BACKGROUND_WAIT_SECONDS
+        elif ticket.deliver_decision is not None and is_burst:
+            max_seconds = _MAX_LINK_WAIT_SECONDS if self._can_search(lane, now) else _BURST_SECONDS
         # It shares the link with a full window, which holds the remainders of the other bodies.
         shared_seconds = 1.5 * (body_seconds + 2 * lane.window.get_bytes(now) / rate)
         transfer_seconds = max(min(shared_seconds, timeout_seconds / 2), 1.5 * body_seconds)
@@ -366,20 +382,25 @@ class GrantQueue:
                 self._start_transfer(ticket, lane, now)
             return True
         if not may_wait:
-            raise OverloadedError("this node has no room for a second copy of a request")
+            raise OverloadedError("this node has no room for an optional request")
         if (
             not lane.waiting.has_credential(ticket)
             and lane.waiting.count_tickets_ahead(ticket) <= 2
         ):
             lane.few_ahead_at = now
-        ticket.expires_at = min(now + _BURST_SECONDS, (now + ticket.deadline) / 2)
+        max_seconds = (
+            _MAX_BACKGROUND_WAIT_SECONDS if ticket.is_background else _MAX_LINK_WAIT_SECONDS
+        )
+        ticket.expires_at = min(now + max_seconds, (now + ticket.deadline) / 2)
         # Until then, the rate may be far below what the link carries.
         is_flooding = ticket.sender.waiting_count >= _MAX_BURST_COUNT and not ticket.is_background
         if is_flooding or lane.window.is_saturated(now) or not self._can_search(lane, now):
             max_seconds, deadline_seconds = self._compute_max_wait(ticket, lane, now)
             if self.estimate_wait(ticket) > min(max_seconds, deadline_seconds):
+                if not lane.waiting.has_credential(ticket) and lane.few_ahead_at < now:
+                    lane.overloaded_at = now
                 raise self._refuse_ticket(ticket, lane, now)
-            ticket.expires_at = now + min(deadline_seconds, 2 * max_seconds + _MAX_WAIT_SECONDS)
+            ticket.expires_at = now + min(deadline_seconds, max_seconds + _MAX_WAIT_SECONDS)
         self._add_waiting_ticket(ticket, lane, now)
         return ticket.deliver_decision is None
 

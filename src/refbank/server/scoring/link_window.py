@@ -101,6 +101,8 @@ class LinkWindow:
         Beyond `claimed_share` of that rate, what a trial takes from other transfers is no gain.
         """
         self.meter = RateMeter()
+        # It omits the time from a grant to the first bytes, so a busy sender shrinks no window.
+        self.flow_meter = RateMeter()
         self._link_meter = link_meter or self.meter
         self._min_share, self._claimed_share = min_share, claimed_share
         self.saturated_rate: float | None = None  # of the link, in the last failed trial
@@ -139,7 +141,7 @@ class LinkWindow:
         if self._trial is not None:
             return self._trial.window_bytes
         rate = max(self.meter.get_rate(), self._link_meter.get_rate() * self._min_share)
-        min_bytes = _MIN_UNSATURATED_BYTES
+        rate, min_bytes = max(rate, self.flow_meter.get_rate()), _MIN_UNSATURATED_BYTES
         if self.is_saturated(
             now
         ):  # A dip would otherwise shrink the window, and so prolong itself.

@@ -135,7 +135,11 @@ class ScoringService:
     def record_attempt(
         self, name: str, part_count: float, byte_count: int, options: CallOptions, is_admitted: bool
     ) -> None:
-        if options.priority == "live" and options.caller and (is_admitted or not options.is_hedge):
+        if (
+            options.priority == "live"
+            and options.caller
+            and (is_admitted or not options.is_optional)
+        ):
             now = time.monotonic()
             self.offered_loads.record_attempt(
                 name,

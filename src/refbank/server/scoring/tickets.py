@@ -46,6 +46,7 @@ class Ticket:
     expires_at: float = math.inf  # of its wait
     started_at: float = math.inf
     received_bytes: int = 0
+    is_flowing: bool = False  # Its first bytes have arrived.
     is_polled: bool = False
     progressed_at: float = math.inf
     progressed_bytes: int = 0  # `received_bytes` at that time

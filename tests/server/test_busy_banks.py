@@ -155,3 +155,43 @@ def test_small_banks_move_only_if_their_memory_matters():
         plan, _ = converge_plan(hosts[1:], large + small, {})
         _, loads = converge_plan(hosts, large + small, plan)
         assert loads and any(name.startswith("s") for name, _ in loads) == is_moved
+
+
+def create_busy_pool(seed, core_counts):
+    replica_counts = 10, 5, 4, 3, 2, 2, 2
+    return [
+        create_demand(f"f{seed}-{index}", core_count, replica_count=replica_counts[index])
+        for index, core_count in enumerate(core_counts)
+    ]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_overload_of_the_whole_pool_adds_no_replicas(seed):
+    hosts, core_counts = create_hosts(16, 11 * GIB), [7.6, 4.7, 2.2, 2.4, 2.0, 1.6, 0]
+    plan, _ = converge_plan(hosts, create_busy_pool(seed, [0] * 7), {})
+    plan, _ = converge_plan(hosts, create_busy_pool(seed, core_counts), plan)
+    assert len(list_replicas(plan)) <= 2.5 * len(hosts)
+    demands = create_busy_pool(seed, [1.5 * count for count in core_counts])
+    assert len(list_replicas(converge_plan(hosts, demands, plan)[0])) <= len(list_replicas(plan))
+
+
+def test_bank_spreads_although_one_more_replica_alone_would_not_help():
+    hosts = create_hosts(16)
+    members, shards = [host.member for host in hosts], (0, 1, 2, 3)
+    plan = {"hot": dict.fromkeys(members[:4], shards), "base": dict.fromkeys(members[4:], shards)}
+    demands = [create_demand("base", 16.0), create_demand("hot", 12.0)]
+    assert len(plan_placement(load_plan(hosts, plan), demands)["hot"]) >= 10
+
+
+@pytest.mark.parametrize(("other_core_count", "is_added"), [(0.0, True), (0.235, False)])
+def test_added_replica_moves_only_idle_rows_to_the_disk(other_core_count, is_added):
+    hosts = create_hosts(3, 8 * GIB)
+    hosts[2] = replace(hosts[2], memory_bytes=4 * GIB)  # for the rows of one bank
+    members, shards = [host.member for host in hosts], (0, 1, 2, 3)
+    plan = {"busy": dict.fromkeys(members[:2], shards), "other": {members[2]: shards}}
+    demands = [
+        create_demand("busy", 1.4),
+        create_demand("other", other_core_count, replica_count=1),
+    ]
+    later_plan = plan_placement(load_plan(hosts, plan), demands)
+    assert (members[2] in later_plan["busy"]) == is_added

@@ -28,13 +28,25 @@ class NodeLoads:
     ) -> None:
         self._hosts, self._replica_counts = hosts, dict[str, float]()
         self.smallest_host = min(hosts.values(), key=lambda host: host.core_count)
+        core_count = sum(host.core_count for host in hosts.values())
+        mean = sum(
+            max(d.core_count / core_count, d.parts_per_second * GIL_SECONDS_PER_PART / len(hosts))
+            for d in busy_demands
+        )
+        self.is_upgraded = all(host.is_upgraded for host in hosts.values())
+        # In a pool that is busy everywhere, a replica adds no capacity. It only spreads the load,
+        # for which larger shares suffice. The bounds protect other banks from one excessive demand.
+        self.min_added_share = min(max(MIN_UTILIZATION, mean / 2), SATURATED_UTILIZATION)
+        self.min_kept_share = MIN_UTILIZATION
+        if self.is_upgraded:
+            self.min_kept_share = min(max(MIN_UTILIZATION, mean / 2.5), 2 * MIN_UTILIZATION)
         # Each holder counts with the share that it has once loads have ended and surplus has gone.
         self.utilizations = dict.fromkeys(hosts, 0.0)
         current_utilizations = dict.fromkeys(hosts, 0.0)  # by the replicas that serve now
         for demand in busy_demands:
             name, part_type = demand.name, demand.part_type
             held = {m: hosts[m].loaded_counts[name] / part_type.shard_count for m in holders[name]}
-            useful_count = demand.compute_utilization(self.smallest_host) / MIN_UTILIZATION
+            useful_count = demand.compute_utilization(self.smallest_host) / self.min_kept_share
             # A bank without holders is about to get all of its replicas.
             count = min(sum(held.values()) or len(hosts), math.ceil(useful_count))
             self._replica_counts[name] = max(
@@ -46,12 +58,6 @@ class NodeLoads:
                 if name not in hosts[member].loading_names:
                     utilization = demand.compute_utilization(hosts[member])
                     current_utilizations[member] += fraction * utilization / max(serving_count, 1)
-        core_count = sum(host.core_count for host in hosts.values())
-        mean = sum(
-            max(d.core_count / core_count, d.parts_per_second * GIL_SECONDS_PER_PART / len(hosts))
-            for d in busy_demands
-        )
-        self.is_upgraded = all(host.is_upgraded for host in hosts.values())
         if not self.is_upgraded:
             mean = math.inf
         self.balanced_utilization = max(MAX_UTILIZATION, _UNBALANCED_RATIO * mean)  # at most

@@ -35,6 +35,7 @@ _MAX_OVERCOMMIT = 1.6
 _DISK_OVERCOMMITS = (1.0, 1.25, 1.5, 2.0, 2.5, 3.0, 3.5)
 MAX_DISK_OVERCOMMIT = _DISK_OVERCOMMITS[-1]
 _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to the disk.
+_DISPLACEMENT_RATIO = 3.0  # of that replica's share of the node to theirs
 # Of a moved bank's destination, after the move, to its source before it: in memory, or in load.
 _MAX_MOVE_RATIO = 0.9
 _SMALL_BANK_SHARE = 0.01  # of the bytes on its node
@@ -101,7 +102,7 @@ class _Planner:
 
     def _is_worth_another_replica(self, demand: Demand, replica_count: int) -> bool:
         utilization = demand.compute_utilization(self._loads.smallest_host)
-        return utilization > MIN_UTILIZATION * replica_count
+        return utilization > self._loads.min_kept_share * replica_count
 
     def _select_kept_holders(self) -> dict[str, list[Member]]:
         """Return the nodes that keep each whole bank.
@@ -294,6 +295,19 @@ class _Planner:
         mean_fill = self._used_bytes.total() / sum(h.memory_bytes for h in self._hosts.values())
         return _LOAD_OVERCOMMIT * max(mean_fill, 1.0)
 
+    def _keeps_busy_rows(self, demand: Demand, member: Member, share: float) -> bool:
+        """Return whether a replica on `member` would move only far less busy rows to its disk."""
+        memory_bytes = self._hosts[member].memory_bytes
+        busy_bytes = demand.bank_bytes if demand.bank_bytes <= memory_bytes else demand.shard_bytes
+        if self._compute_fill(member, busy_bytes) <= 1:
+            return True
+        limit = max(share, MIN_UTILIZATION) / _DISPLACEMENT_RATIO
+        for other in self._busy_demands:
+            shards = self.plan[other.name].get(member, ())
+            if shards and self._compute_share(other, member) > limit:
+                busy_bytes += len(shards) * other.shard_bytes
+        return busy_bytes <= memory_bytes
+
     def add_replicas_for_load(self) -> None:
         """While a node is too busy, replicate the part type that takes the most of it.
 
@@ -335,11 +349,14 @@ class _Planner:
     ) -> bool:
         """Nodes of release 0.6.0 come last, since their own plan may choose others."""
         assignment, hosts = self.plan[demand.name], self._hosts
-        relieved = [m for m in assignment if self._compute_share(demand, m) > MIN_UTILIZATION]
+        min_share = self._loads.min_added_share
+        relieved = [m for m in assignment if self._compute_share(demand, m) > min_share]
         highest = max((utilizations[member] for member in relieved), default=0.0)
         if highest <= MAX_UTILIZATION:
             return False
-        replica_count = self._count_replicas(demand) + 1
+        # One more replica may make its node the busiest, although all further ones would help.
+        final_count = demand.compute_utilization(self._loads.smallest_host) // min_share
+        replica_count = max(self._count_replicas(demand) + 1, min(final_count, len(hosts)))
         expected = {
             m: utilizations[m] + demand.compute_utilization(hosts[m]) / replica_count
             for m in self._rank_hosts(demand.name)
@@ -351,7 +368,9 @@ class _Planner:
                 for m in expected
                 if m in holders
                 or (
-                    expected[m] < highest and (may_load if hosts[m].is_upgraded else may_older_load)
+                    expected[m] < highest
+                    and (may_load if hosts[m].is_upgraded else may_older_load)
+                    and self._keeps_busy_rows(demand, m, self._compute_share(demand, m))
                 )
             ),
             key=lambda member: (member not in holders, max(expected[member], MAX_UTILIZATION)),
@@ -410,7 +429,11 @@ class _Planner:
                     return
                 if self.plan[demand.name].keys() <= saturated:
                     for member in self._list_candidates(demand):
-                        if member not in loading and self._may_receive(demand, member, max_fill):
+                        if (
+                            member not in loading
+                            and self._may_receive(demand, member, max_fill)
+                            and self._keeps_busy_rows(demand, member, 0.0)
+                        ):
                             self._move_replica(demand, source, member)
                             pending_names.add(demand.name)
                             loading.add(member)
@@ -438,7 +461,12 @@ class _Planner:
             for demand in banks[source]:
                 if not demand.is_busy or not changing.isdisjoint(self.plan[demand.name]):
                     continue
-                members = [m for m in members_by_load if self._may_receive(demand, m, max_fill)]
+                members = [
+                    m
+                    for m in members_by_load
+                    if self._may_receive(demand, m, max_fill)
+                    and self._keeps_busy_rows(demand, m, self._compute_share(demand, m))
+                ]
                 if member := next((m for m in members if m not in changing), None):
                     share = self._compute_share(demand, member)
                     remaining = utilizations[source] - self._compute_share(demand, source)

@@ -10,3 +10,5 @@
    is a slice of the full one: two storage groups with seven banks, 16 scoring machines, and 16 load machines.
 2. After them: does the target fleet fill in 160 s, publish a storm in 64 s, serve a suddenly busy bank, and stay at
    its links' rate in an overload while nodes are killed? That needs the full layout.
+3. Between the two, on the same slice: do the grants, the pacing and the relay, which were built on shaped local links, hold
+   on jittery tunnels with banks of 2M rows?

@@ -14,12 +14,13 @@ from refbank.server.admission.pending_work import PendingPoller, PendingWork
 from refbank.server.cluster import keys
 from refbank.server.cluster.peers import rank_members
 from refbank.server.ledger.tail import Tail
-from refbank.server.merging import publication
+from refbank.server.merging import progress, publication
 from refbank.server.merging.backlog_view import compute_work_batch_end
 from refbank.server.merging.decisions import Inflow
 from refbank.server.merging.leases import MergeOutdatedError
 from refbank.server.merging.publication import Publication
 from refbank.server.merging.scheduler import MergeScheduler
+from refbank.server.workers.cpu_usage import CpuSample
 from refbank.server.workers.pool import WorkerPool
 
 pytestmark = pytest.mark.timeout(120)
@@ -165,3 +166,15 @@ async def test_replicas_load_during_the_replication_but_only_a_majority_commits(
             await merge.publish_version()
     assert staged_counts == [0 if is_replica_in_group else 1]
     assert bool(await node.read_record(keys.HEADS + "p")) == has_majority
+
+
+@pytest.mark.parametrize(("disk_bytes", "expected_seconds"), [(0, 4), (10**9, 10), (10**11, 15)])
+def test_a_merger_gets_time_to_sync_what_it_has_written(monkeypatch, disk_bytes, expected_seconds):
+    clock = SimpleNamespace(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(progress, "time", clock)
+    tracker = progress.MergeTracker("p")
+    tracker.record_sample(CpuSample(1.0, 8, 1.0, 0.0, disk_bytes=disk_bytes))
+    while not tracker.needs_second_merger:
+        clock.monotonic.return_value += 1
+        tracker.record_sample(CpuSample(1.0, 8, 0.0, 0.0))
+    assert clock.monotonic() == expected_seconds

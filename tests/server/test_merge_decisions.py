@@ -107,6 +107,13 @@ def test_a_retry_holds_acknowledgements_unless_all_would_wait_for_one_station(
     assert should_lock_tail(progress, station_seconds, now=200) == expected
 
 
+def test_a_small_round_after_a_long_one_is_locked():
+    """Steady uploads would otherwise fail its commit, and a third round would follow."""
+    progress = Progress(started_at=170, round_started_at=170, round_count=1)
+    assert should_lock_tail(progress, 1, now=200, row_ratio=0.06)
+    assert not should_lock_tail(progress, 1, now=200, row_ratio=0.12)
+
+
 def test_a_draft_is_not_distributed_once_much_more_input_has_arrived():
     assert should_distribute(0, 0) and should_distribute(800, 100)
     assert not should_distribute(800, 101)

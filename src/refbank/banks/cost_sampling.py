@@ -20,12 +20,14 @@ from refbank.protocol.manifests import Manifest
 from refbank.search import ExactIndex, compile_kernels, prepare_indexes, search_indexes
 from refbank.search.cpu.indexing.strata import compute_norms
 from refbank.search.cpu.scaling import MAX_TINY_PATCH_NORM
-from refbank.vectors import Vectors
+from refbank.thread_pool import ThreadPool
+from refbank.vectors import VectorIds, Vectors
 
 _SAMPLE_VALUE_COUNT = 2**25  # 131,072 rows of 256 dimensions
 _MAX_SAMPLE_ROW_COUNT = 2**17
 _COARSE_DIVISOR = 4  # of the rows of a coarse sample, which is as much faster to index
 _CACHED_PART_TYPE_COUNTS = {True: 8, False: 2}  # by whether coarse; about 45 and 180 MB each
+_READER_COUNT = 16
 _MAX_GROWTH = 2.0  # A sample that later uploads enlarge this much is drawn again.
 # Of each search. Fewer queries share too little work to resemble a merge's batches.
 _MIN_QUERY_COUNT, _ROWS_PER_QUERY = 512, 64
@@ -105,6 +107,18 @@ def _read_shuffled_rows(directory: Path, dimension: int, upload: Leaf, count: in
     return reader.read_vectors(upload.first_vector_id + indices)
 
 
+def _read_scattered_rows(reader: VectorReader, vector_ids: VectorIds) -> Vectors:
+    """Each row can cost a disk access, and uploads wait for the sample."""
+    rows = np.empty((len(vector_ids), reader.dimension), np.float32)
+
+    def read_part(indices: VectorIds) -> None:
+        rows[indices] = reader.read_vectors(vector_ids[indices])
+
+    with ThreadPool(_READER_COUNT, "refbank-sample") as threads:
+        list(threads.map(read_part, np.array_split(np.argsort(vector_ids), _READER_COUNT)))
+    return rows
+
+
 def _sample_bank(
     directory: Path, dimension: int, head: Manifest | None, fraction: float
 ) -> _Sample:
@@ -115,7 +129,7 @@ def _sample_bank(
         store.extend_history(head)
         row_ids = np.random.default_rng(0).permutation(read_row_ids(store, head))
         reader = VectorReader(store.blobs, store.history.get_table(), dimension)
-        rows = reader.read_vectors(row_ids[: math.ceil(fraction * len(row_ids))])
+        rows = _read_scattered_rows(reader, row_ids[: math.ceil(fraction * len(row_ids))])
     key = (directory, head.digest if head else None)
     return _Sample(key, fraction, ExactIndex.build(rows), ExactIndex.build(no_rows), len(rows), {})
 

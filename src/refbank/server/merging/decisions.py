@@ -270,15 +270,19 @@ def should_distribute(draft_row_count: int, unmerged_row_count: int) -> bool:
     return unmerged_row_count <= draft_row_count / 8
 
 
-def should_lock_tail(progress: Progress, largest_station_seconds: float, now: float) -> bool:
+def should_lock_tail(
+    progress: Progress, largest_station_seconds: float, now: float, row_ratio: float = 1.0
+) -> bool:
     """Return whether the next round stops acknowledgements, so that its commit cannot fail.
 
     Without a lock, steady uploads would fail every commit. `largest_station_seconds` is the largest
     estimated merge time of one station's unmerged uploads. Other stations and retractions must not
-    wait for that, and admission limits how often it can be long.
+    wait for that, and admission limits how often it can be long. `row_ratio` is that of the next
+    round's rows to the last one's.
     """
+    seconds = (now - progress.round_started_at) * math.sqrt(min(row_ratio, 1.0))
     return largest_station_seconds <= _MAX_LOCKED_STATION_SECONDS and (
-        now - progress.round_started_at < _SHORT_ROUND_SECONDS or _needs_lock(progress, now)
+        seconds < _SHORT_ROUND_SECONDS or _needs_lock(progress, now)
     )
 
 

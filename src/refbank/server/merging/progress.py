@@ -41,6 +41,8 @@ _MAX_YIELDED_SHARE, _MIN_YIELDED_SPEED = 0.85, 0.3
 _MIN_PROTECTED_SHARE = 0.5  # of its node, for a merge at risk
 _MIN_COMPUTING_SECONDS = 0.5  # of a sample
 _MIN_PROGRESSING_SPEED = 0.1
+# A worker gets no CPU time while it reads or syncs a base. The disk's probe detects a stall.
+_DISK_BYTES_PER_SECOND, _MAX_DISK_SECONDS = 1e8, 15.0
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +63,7 @@ class MergeTracker:
         self._starved_at = -math.inf  # of the last sample, if that was starved
         self._computed_at = -math.inf  # of the last sample with much work
         self._progressed_at = -math.inf  # of the last one with some
+        self._disk_busy_until = -math.inf  # with the worker's bytes so far
         self.is_at_risk = False  # A lack of CPU time has endangered its deadline.
         self._yielded_share = 0.0  # beyond the minimum
         self.is_urgent = False
@@ -78,6 +81,8 @@ class MergeTracker:
     def needs_second_merger(self) -> bool:
         """A second merger starts from the beginning, so it cannot overtake every late one."""
         running_seconds = (now := time.monotonic()) - self._started_at
+        if now < self._disk_busy_until and not self.is_starved:
+            return False
         is_slow = self.is_starved or now - self._progressed_at < _SAMPLE_LIFETIME_SECONDS
         return self.is_late and (
             not is_slow or could_lose_race(self._speed, self.progress.fraction, running_seconds)
@@ -149,6 +154,9 @@ class MergeTracker:
         self._work_seconds += sample.unshared_work_seconds
         if sample.runnable_seconds >= _MIN_COMPUTING_SECONDS:
             self._computed_at = time.monotonic()
+        if disk_seconds := sample.disk_bytes / _DISK_BYTES_PER_SECOND:
+            end = max(self._disk_busy_until, now := time.monotonic()) + disk_seconds
+            self._disk_busy_until = min(end, now + _MAX_DISK_SECONDS)
         if sample.speed >= _MIN_PROGRESSING_SPEED:
             self._progressed_at = time.monotonic()
         self._step_work_seconds += sample.work_seconds

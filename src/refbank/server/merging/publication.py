@@ -214,8 +214,14 @@ class Publication:
                 self._progress = progress = replace(progress, round_count=progress.round_count + 1)
                 await self._wait_for_burst_end(progress.round_started_at)
                 station_seconds = self._view.estimate_largest_station(unmerged)
+                row_ratio = unmerged.row_count / max(
+                    self._builder.merged.row_count - merged_count, 1
+                )
                 should_lock = decisions.should_lock_tail(
-                    progress, station_seconds, time.monotonic()
+                    progress,
+                    station_seconds,
+                    time.monotonic(),
+                    1.0 if unmerged.list_removals() or self._resize.has_changed_rows else row_ratio,
                 )
             snapshot = await self._read_snapshot(should_lock=should_lock)
             trigger_failpoint("publish-before-retry")

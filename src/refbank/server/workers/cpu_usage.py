@@ -26,6 +26,7 @@ class CpuSample:
     cpu_seconds: float
     queued_seconds: float  # runnable, but waiting for a core
     excluded_core_count: float = 0.0
+    disk_bytes: int = 0  # read from the disk, or written to the page cache
 
     @property
     def used_core_count(self) -> float:
@@ -69,7 +70,16 @@ class CpuSampler:
     def __init__(self, process_id: int, core_count: int) -> None:
         self._process, self._core_count = psutil.Process(process_id), core_count
         self._sampled_at, self._cpu_seconds = time.monotonic(), sum(self._process.cpu_times()[:2])
-        self._queued_seconds = self._read_queued_seconds()
+        self._queued_seconds, self._disk_bytes = (
+            self._read_queued_seconds(),
+            self._read_disk_bytes(),
+        )
+
+    def _read_disk_bytes(self) -> int:
+        with contextlib.suppress(AttributeError, OSError, psutil.AccessDenied):
+            counters = self._process.io_counters()
+            return int(counters.read_bytes + counters.write_bytes)
+        return 0
 
     def _read_queued_seconds(self) -> dict[str, float]:
         """Return each thread's total. Only Linux reports it."""
@@ -82,11 +92,13 @@ class CpuSampler:
     def take_sample(self) -> CpuSample:
         now, cpu_seconds = time.monotonic(), sum(self._process.cpu_times()[:2])
         previous, self._queued_seconds = self._queued_seconds, self._read_queued_seconds()
+        previous_bytes, self._disk_bytes = self._disk_bytes, self._read_disk_bytes()
         sample = CpuSample(
             max(now - self._sampled_at, 1e-6),
             self._core_count,
             cpu_seconds - self._cpu_seconds,
             sum(total - previous.get(key, 0.0) for key, total in self._queued_seconds.items()),
+            disk_bytes=max(self._disk_bytes - previous_bytes, 0),
         )
         self._sampled_at, self._cpu_seconds = now, cpu_seconds
         return sample

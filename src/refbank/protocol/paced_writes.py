@@ -97,9 +97,9 @@ class PacedWriter:
         for step in self._list_steps(content):
             await (write(step) if isinstance(step, memoryview) else asyncio.sleep(step))
 
-    def write_blocking(self, write: Callable[[bytes], None], content: bytes) -> None:
+    def write_blocking(self, write: Callable[[memoryview], None], content: bytes) -> None:
         for step in self._list_steps(content):
             if isinstance(step, memoryview):
-                write(content if len(step) == len(content) else bytes(step))
+                write(step)
             else:
                 time.sleep(step)

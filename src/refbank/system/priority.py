@@ -110,7 +110,7 @@ def _replace_gate() -> None:
 reset_after_forks(_replace_gate)
 
 
-def lower_thread_priority() -> None:
+def lower_thread_priority(niceness: int = _NICENESS) -> None:
     """Make the calling thread yield its core to scoring threads, if the system permits that."""
     _thread.has_low_priority = True
     if sys.platform == "win32":
@@ -119,7 +119,7 @@ def lower_thread_priority() -> None:
         kernel32.SetThreadPriority(thread, _WINDOWS_BELOW_NORMAL_PRIORITY)
     elif sys.platform == "linux":  # Elsewhere the priority belongs to the whole process.
         with contextlib.suppress(AttributeError, OSError):
-            os.nice(_NICENESS)
+            os.nice(niceness)
 
 
 def yield_to_live_parts() -> None:

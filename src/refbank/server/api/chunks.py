@@ -22,6 +22,7 @@ from refbank.server.archive.chunk_transfers import ServedBlob
 from refbank.server.archive.downloader import MAX_LARGE_DOWNLOAD_COUNT
 from refbank.server.chunks.connection import (
     CHUNKS_PATH,
+    THREAD_NICENESS,
     UPGRADE_PROTOCOL,
     abort_stream,
     serve_chunks,
@@ -121,7 +122,7 @@ class ChunkApi:
             writer = stack.enter_context(self._node.transport.link_pacer.pace_socket(stream.socket))
 
             def run_sender() -> None:
-                lower_thread_priority()
+                lower_thread_priority(THREAD_NICENESS)
                 try:
                     with contextlib.suppress(OSError, MissingBlobError):
                         serve_chunks(stream, writer, *blob)

@@ -29,6 +29,7 @@ from refbank.system.sockets import discard_unsent_bytes, set_optional_option
 CHUNKS_PATH = "/internal/part-types/{part_type}/blobs/{digest}/chunks"
 UPGRADE_PROTOCOL = "refbank-chunks"
 IDLE_TIMEOUT_SECONDS = 20
+THREAD_NICENESS = 12  # A dozen such threads together weigh less than one scoring thread.
 MAX_WAIT_SECONDS = 0.2  # for a new chunk, after which the receiver looks for late claims
 
 _UPGRADE_HEADERS = f"Connection: Upgrade\r\nUpgrade: {UPGRADE_PROTOCOL}\r\n"

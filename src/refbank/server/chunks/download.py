@@ -17,7 +17,12 @@ from contextlib import closing
 from dataclasses import dataclass
 
 from refbank.errors import UnavailableError
-from refbank.server.chunks.connection import IDLE_TIMEOUT_SECONDS, ChunkSupply, SourceConnection
+from refbank.server.chunks.connection import (
+    IDLE_TIMEOUT_SECONDS,
+    THREAD_NICENESS,
+    ChunkSupply,
+    SourceConnection,
+)
 from refbank.server.chunks.offers import ChunkOffer
 from refbank.server.chunks.schedule import ChunkSchedule, compute_batch_count
 from refbank.server.concurrency import Signal
@@ -150,7 +155,7 @@ class ChunkedDownload:
         source, loop = _Source(self._create_connection(url)), asyncio.get_running_loop()
 
         def run_source() -> None:
-            lower_thread_priority()
+            lower_thread_priority(THREAD_NICENESS)
             retry_seconds = _RETRY_SECONDS
             try:
                 with closing(source.connection):

@@ -19,6 +19,8 @@ from ctypes import c_char_p, c_int, c_long, c_size_t, c_uint, c_uint64, c_ulong,
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 from refbank.protocol.handshakes import NODE_PROTOCOL
 from refbank.server.network.libc import get_address
 from refbank.server.network.streams import NativeRead, PythonTlsStream, Stream
@@ -174,8 +176,9 @@ class _OpenSslStream(Stream):
         address, read = ctypes.c_char.from_buffer(buffer), self._library.BIO_read_without_gil
         return self._call_blocking(read, self._reader, ctypes.byref(address), len(buffer))
 
-    def send_all(self, data: bytes) -> None:
-        self._call_blocking(self._library.BIO_write_without_gil, self._writer, data, len(data))
+    def send_all(self, data: bytes | memoryview) -> None:
+        address = c_char_p(np.frombuffer(data, np.uint8).ctypes.data)  # A copy would hold the GIL.
+        self._call_blocking(self._library.BIO_write_without_gil, self._writer, address, len(data))
 
     def end_output(self) -> None:
         if not self._has_failed:

@@ -92,7 +92,7 @@ class Stream:
                 raise ConnectionResetError("the connection has ended or timed out")
             buffer = buffer[count:]
 
-    def send_all(self, data: bytes) -> None:
+    def send_all(self, data: bytes | memoryview) -> None:
         self.socket.sendall(data)
 
     def end_output(self) -> None:
@@ -122,7 +122,7 @@ class PythonTlsStream(Stream):
     def _read_blocking(self, buffer: memoryview) -> int:
         return self.socket.recv_into(buffer)
 
-    def send_all(self, data: bytes) -> None:
+    def send_all(self, data: bytes | memoryview) -> None:
         for start in range(0, len(data), _RECORD_BYTES):  # The timeout covers a whole call.
             self.socket.sendall(data[start : start + _RECORD_BYTES])
 

@@ -103,6 +103,9 @@ class GroupNode:
     def is_slow(self, member):
         return False
 
+    def has_slow_disk(self, member):
+        return False
+
     def has_slow_link(self, member):
         return False
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -108,6 +109,25 @@ async def test_another_node_publishes_if_the_merger_is_late(nodes, run_scheduler
         await wait_until(lambda: "p" in nodes[1].catalog.heads)
         await wait_until(lambda: not node.merges.get_progress("p"))  # The loser stops.
     assert nodes[1].catalog.heads["p"].version == 1
+
+
+async def test_a_node_with_a_slow_disk_leaves_a_late_merge_to_its_holder(nodes, run_schedulers):
+    await nodes[0].submit_rows(1)
+    delay_replication(nodes[0], may_finish := asyncio.Event())
+    for node in nodes:
+        node.has_slow_disk = lambda member: member.node_id != "0"
+
+    def has_seen_lateness(node):
+        work = node.merges._backlog.pending.get("p")
+        return work and math.isfinite(work.late_since)
+
+    async with run_schedulers():
+        await wait_until(lambda: all(map(has_seen_lateness, nodes[1:])))
+        for node in nodes[1:]:
+            assert node.merges._backlog.pending["p"].late_since > time.monotonic() + 60
+        may_finish.set()
+        await wait_until(lambda: "p" in nodes[0].catalog.heads)
+    assert [node.after_merge.await_count for node in nodes] == [1, 0, 0]
 
 
 @pytest.mark.parametrize("first_index", range(3))

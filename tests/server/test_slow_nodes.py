@@ -36,6 +36,12 @@ def create_peers(directory, fault, live_count=3):
     return peers
 
 
+@pytest.mark.parametrize("fault", [None, "disk", "link"])
+def test_a_slow_disk_shows_also_if_the_majority_needs_it(tmp_path, fault):
+    peers = create_peers(tmp_path, fault, live_count=2)
+    assert list(map(peers.has_slow_disk, MEMBERS)) == [fault == "disk", False, False]
+
+
 def create_request(has_other_nodes):
     return SimpleNamespace(headers={HAS_OTHER_NODES_HEADER: "1"} if has_other_nodes else {})
 

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from refbank.protocol.link_rate import (
-    MAX_COMPETING_DELAY_SECONDS,
+    LONG_DELAY_SECONDS,
     MIN_INTERVAL_SECONDS,
     LinkRate,
     LinkSample,
@@ -136,7 +136,7 @@ class _Link:
     ) -> None:
         delivered_bytes = retransmitted_bytes = unsent_bytes = timed_bytes = timed_sum = 0
         is_busy = self.queue.has_waiters()
-        long_microseconds = 1e6 * (self.rate.path_seconds + MAX_COMPETING_DELAY_SECONDS)
+        long_microseconds = 1e6 * (self.rate.path_seconds + LONG_DELAY_SECONDS)
         for connection, previous in self._read_connections(now):
             info = connection.info
             self.queue.segment_bytes = info.segment_bytes

@@ -19,7 +19,8 @@ from collections import deque
 from typing import NamedTuple
 
 TARGET_DELAY_SECONDS = 0.004
-MAX_COMPETING_DELAY_SECONDS = 0.1  # a tenth of etcd's election timeout
+LONG_DELAY_SECONDS = 0.1  # a tenth of etcd's election timeout
+_MAX_COMPETING_SECONDS = 0.25  # of delay, if few packets are lost
 MIN_BYTES_PER_SECOND = 25_000  # above the rate at which a node ends a request as too slow
 MIN_INTERVAL_SECONDS = 0.01
 # On a path with a short round trip, Linux paces bursts of up to 64 KiB. Below this rate, one of
@@ -29,13 +30,14 @@ _BURST_BYTES, MIN_KERNEL_RATE = 2**16, 4_000_000
 _CYCLE_SECONDS, _COMPETITION_SECONDS, _DRAIN_SECONDS = 2.0, 1.0, 0.2
 _DRAIN_GAIN = 0.88
 _REBASE_SECONDS = 1.5 * _CYCLE_SECONDS  # includes a drain
-_MIN_DRAINED_SHARE = 0.15  # below which other traffic saturates the link
+# Below these shares of the drains with a short queue, other traffic saturates the link.
+_MIN_DRAINED_SHARE, _MIN_SLOW_DRAINED_SHARE = 0.15, 0.7
 _MIN_SHARE = 0.15  # of the link's capacity
 _KEPT_SHARE = 0.75  # of the recent mean rate, between two competitions
 _DISPLACED_SHARE = 0.8  # of the peak rate, below which other traffic has arrived
 _RECOVERED_SHARE = 0.9  # of the peak rate, to which an empty queue lets the rate return at once
 _SHARED_DELAY_SECONDS, _SHARED_GAIN = 0.002, 0.8  # while live parts arrive at the sender
-_MAX_LOSS_SHARE = 0.02
+_MAX_LOSS_SHARE = 0.06
 _MIN_SEGMENTS_PER_SECOND = 15
 _INTERVAL_SEGMENT_COUNT, _MAX_INTERVAL_SECONDS = 12, 0.15  # fewer acknowledgements are too noisy
 _MIN_FAST_RATE = 40e6  # A live part then takes two intervals.
@@ -136,7 +138,7 @@ class LinkRate:
             self._round_trip_seconds = math.inf
 
     def _update_rate(self, sample: LinkSample) -> None:
-        max_seconds = self.path_seconds + MAX_COMPETING_DELAY_SECONDS
+        max_seconds = self.path_seconds + LONG_DELAY_SECONDS
         # A long queue that overflows also drops heartbeats, so no share of it is claimed.
         is_overflowing = self._excess_lost_bytes > 0 and self._round_trip_seconds > max_seconds
         if is_overflowing:
@@ -147,7 +149,7 @@ class LinkRate:
         min_rate = max(MIN_BYTES_PER_SECOND, _MIN_SEGMENTS_PER_SECOND * sample.segment_bytes)
         if is_overflowing:
             rate = min(rate, self._correct_rate(interval))
-        must_yield = is_overflowing or _is_draining(sample.unix_time)
+        must_yield = is_overflowing or _is_draining(sample.unix_time, interval)
         self.bytes_per_second = max(rate, min_rate / 2 if must_yield else min_rate)
 
     def _measure_interval(self, sample: LinkSample) -> _Interval:
@@ -168,7 +170,7 @@ class LinkRate:
             noise_seconds = max(noise_seconds, _BURST_BYTES / capacity / 4)
         noise_seconds = min(noise_seconds, _DELAYED_ACK_SECONDS)
         # A queue divides its link in proportion to each sender's bytes in it: here 1 to 3.
-        foreign_seconds = min(self._base_seconds - self.path_seconds, MAX_COMPETING_DELAY_SECONDS)
+        foreign_seconds = min(self._base_seconds - self.path_seconds, LONG_DELAY_SECONDS)
         pair_seconds = min(2 * segment_seconds, _DELAYED_ACK_SECONDS / 2)
         # Live parts that arrive here displace no transfer, but their acknowledgements wait in this
         # queue. So it must stay empty, although the link is then idle at times.
@@ -205,14 +207,19 @@ class LinkRate:
         self._excess_seconds, self._excess_round_trip = 0.0, math.inf
 
     def _compute_rate(self, interval: _Interval, cycle_seconds: float) -> float:
-        if _is_draining(cycle_seconds - interval.response_seconds / 2):  # The samples lag.
+        sent_at = (cycle_seconds - interval.response_seconds / 2) % _CYCLE_SECONDS  # Samples lag.
+        if sent_at > _CYCLE_SECONDS - _DRAIN_SECONDS:
             has_drained = interval.queue_seconds < interval.target_seconds / 2
             weight = 1 - 0.5 ** min(interval.seconds / _DRAIN_SECONDS, 1)
             self._drained_share += weight * (has_drained - self._drained_share)
-        is_starved = self._drained_share < _MIN_DRAINED_SHARE
+        # On a slow link, other traffic that often pauses still holds the transfers at the minimum.
+        is_near_minimum = self._mean_rate < 2 * MIN_BYTES_PER_SECOND
+        is_starved = self._drained_share < (
+            _MIN_SLOW_DRAINED_SHARE if is_near_minimum else _MIN_DRAINED_SHARE
+        )
         if is_starved and cycle_seconds < _COMPETITION_SECONDS:
             foreign_seconds = self._base_seconds - self.path_seconds
-            allowed_seconds = max(MAX_COMPETING_DELAY_SECONDS - foreign_seconds, 0.0)
+            allowed_seconds = max(_MAX_COMPETING_SECONDS - foreign_seconds, 0.0)
             queue_seconds = max(interval.queue_seconds - allowed_seconds, 0.0)
             interval = interval._replace(queue_seconds=queue_seconds)
         # BBR soon forgets a rate that it may not use, and then regains it only in seconds.
@@ -223,7 +230,7 @@ class LinkRate:
         rate = self._correct_rate(interval)
         if interval.is_shared:
             rate = min(rate, _SHARED_GAIN * interval.delivered_rate)
-        if _is_draining(cycle_seconds):
+        if _is_draining(cycle_seconds, interval):
             gain = max(1 - 2 * interval.queue_seconds / _DRAIN_SECONDS, 0.4)
             rate = min(rate, min(gain, _DRAIN_GAIN) * interval.delivered_rate)
         return max(rate, min_rate)
@@ -257,8 +264,10 @@ class LinkRate:
         return gain * delivered_rate + interval.fairness_rate
 
 
-def _is_draining(cycle_seconds: float) -> bool:
-    return cycle_seconds % _CYCLE_SECONDS > _CYCLE_SECONDS - _DRAIN_SECONDS
+def _is_draining(cycle_seconds: float, interval: _Interval) -> bool:
+    """A slow link has long intervals, and needs several of them."""
+    seconds = max(_DRAIN_SECONDS, 3 * min(interval.seconds, _MAX_INTERVAL_SECONDS))
+    return cycle_seconds % _CYCLE_SECONDS > _CYCLE_SECONDS - seconds
 
 
 def _compute_min_rate(interval: _Interval) -> float:

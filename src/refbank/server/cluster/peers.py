@@ -219,6 +219,15 @@ class Peers:
         state = self.get_state(member)
         return state is not None and state.has_link_delay and self.is_slow(member)
 
+    def has_slow_disk(self, member: Member) -> bool:
+        """Return whether a node of its group has a much faster disk. The majority may need both."""
+        state = self.get_state(member)
+        if state is None or not state.delay_seconds or state.has_link_delay:
+            return False
+        group = self.list_writable(self._catalog.list_group(member.group))
+        delays = [s.delay_seconds for m in group if (s := self.get_state(m))]
+        return state.delay_seconds >= compute_max_delay(delays, 1)
+
     def is_congested(self) -> bool:
         """Return whether this node's link is slow, also if that makes it lose heartbeats."""
         if not self.link_delay.get_delay_seconds(time.monotonic()):

@@ -46,6 +46,7 @@ _LOAD_STEP_SECONDS = 120.0  # A smaller difference does not justify loading a ba
 # Small merges mostly wait for other nodes, so several run at once. Their size includes the bank.
 _MAX_SMALL_MERGE_BYTES, _MAX_SMALL_MERGE_COUNT = 2**24, 6
 _SMALL_MERGE_SECONDS = 10.0  # One that takes longer is stuck, and no longer counts.
+_SLOW_DISK_SECONDS = 180.0  # that a node with a slow disk waits before it joins a late merge
 _RANK_SECONDS = 30.0  # A part type that prefers another node counts as this much younger.
 _IDLE_PART_TYPE_SECONDS = 0.5  # since its last version, after which a lone entry starts a merge
 _MIN_POLL_SECONDS, _POLLED_PART_TYPES_PER_SECOND = 0.25, 1000  # while work is pending
@@ -119,9 +120,11 @@ class MergeScheduler:
     def _update_lateness(self) -> None:
         now = time.monotonic()
         self._idle_cores.update_share()
+        # Its own merge would be slower still, and its lease would keep the holder from a lock.
+        late_at = now + _SLOW_DISK_SECONDS * self._peers.has_slow_disk(self._peers.member)
         for name, work in self._backlog.pending.items():
             is_late = name in self._catalog.part_types and self._is_holder_late(name, work)
-            work.late_since = min(work.late_since, now) if is_late else math.inf
+            work.late_since = min(work.late_since, late_at) if is_late else math.inf
         self._update_scoring_limit()
         trackers = {name: publication.tracker for name, publication in self._publications.items()}
         late_merges = {name: t.is_starved for name, t in trackers.items() if t.needs_second_merger}
@@ -165,6 +168,7 @@ class MergeScheduler:
         ranked.sort(
             key=lambda m: (
                 m not in preferred,
+                self._peers.has_slow_disk(m),
                 counts[m.node_id],
                 loads.get(m.node_id, 0.0) // _LOAD_STEP_SECONDS,
             )

@@ -70,6 +70,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Exact farthest-first selection through the search index](coreset-greedy.md)
 - [One merge on many cores and nodes](divided-merges.md)
 - [Where the time goes from an upload to a version](time-in-a-merge.md)
+- [A large version's steps overlap, and run once](overlapping-steps.md)
 - [The root of the merge: swap, and evict the row that covers less](coreset-root.md)
 - [The coverage state on disk](coreset-state.md)
 - [Bounding a merge on any data](merge-cost.md)

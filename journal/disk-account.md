@@ -28,7 +28,8 @@ space for a new blob = free
 
 - **A merge** counts twice its rows as bases, plus 200 bytes for each row. Twice, because a second merger or a
   cancelled round leaves its draft. The 200 bytes are counted from the formats (task outputs, assignments, slots, row
-  changes). At 8 dimensions they are most of the merge.
+  changes). At 8 dimensions they are most of the merge. That refused imports that fit, so the part types
+  [now share one spare draft](bugs/disk-account-refuses-imports.md).
 - **From the write until the commit.** The poll of the tails lags, so a node counts each upload that it stores until
   the poll shows it, a later head exists, or 60 s have passed. After a restart the poll alone has them.
 - **A removal's version** can replace each bank row by another vector, and rewrite all assignments (25 bytes for each

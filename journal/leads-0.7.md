@@ -32,8 +32,7 @@ Independent testers read these in the code, or saw them once. Nobody has reprodu
 - `cluster down` on a renamed directory stops nothing and exits 0.
 - `credential list` shows tokens as valid that a rotation has ended.
 - One upload of 3,000 tiny rows into a bank of very mixed magnitudes took 69 s on busy cores.
-- A stream of audit entries kept a version from committing for over 40 drafts, since `RecordSet._add_batch` ignores the tail's
-  lock. A deletion also stalls at about 25 entries a second.
+- A part type's deletion stalls under a stream of about 25 audit entries a second.
 - The store of verdict counts, up to 4 GiB, is outside the disk account.
 - test_verdict_durability.py resends a last report, which a station sends once, so it would miss a loss on a slow disk.
 

@@ -104,6 +104,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 - [Shipping or rebuilding a compaction's bases](distribution-compaction.md)
 - [Transfers that resume and stay behind live traffic](distribution-transfers.md)
+- [Replicas pass chunks on](chunk-swarm.md)
 - [How stations learn heads and where they fetch](distribution-tree.md)
 - [Codes in memory, rows on disk](replica-rows-on-disk.md)
 - [Replicas of a busy part type](replicas-of-busy-part-types.md)

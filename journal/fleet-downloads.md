@@ -1,5 +1,7 @@
 # Downloads beside live parts
 
+Release 0.7.0 has replaced the worker by [threads that exchange chunks](chunk-swarm.md).
+
 **Problem.** In [the fleet's runs](fleet-smaller-replicas.md), a profile showed a node's event loop at
 100% of a core, decrypting a download, beside four workers at 27% each. `ssl` exchanges the GIL for each
 record of 16 kB, and the same loop answers the heartbeats.

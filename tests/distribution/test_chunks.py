@@ -16,14 +16,13 @@ import numpy as np
 import pytest
 from blake3 import blake3
 
-from refbank.errors import UnavailableError
 from refbank.protocol.messages import Member
 from refbank.protocol.paced_writes import PacedWriter
 from refbank.server.chunks import connection as chunk_connection
 from refbank.server.chunks import download as chunk_download
 from refbank.server.chunks.connection import ChunkSupply, SourceConnection, serve_chunks
 from refbank.server.chunks.digests import ChunkLayout, ChunkTree, compute_chunk_digest
-from refbank.server.chunks.download import ChunkedDownload
+from refbank.server.chunks.download import ChunkedDownload, NoChunksError
 from refbank.server.chunks.offers import ChunkOffer, ChunkOffers, is_direct_receiver, select_peers
 from refbank.server.chunks.schedule import ABSENT, ChunkSchedule, compute_batch_count
 from refbank.server.network import openssl
@@ -269,7 +268,7 @@ async def test_wrong_bytes_are_neither_stored_nor_passed_on(tmp_path, start_sour
     task = asyncio.create_task(run_download(download, [holder]))
     await asyncio.to_thread(holder.has_read.wait)
     download._progressed_at = 0.0
-    with pytest.raises(UnavailableError, match="no node sends the missing chunks"):
+    with pytest.raises(NoChunksError, match="no node sends the missing chunks"):
         await task
     assert set(download.supply.read_send_counts()) == {ABSENT} and not list(tmp_path.iterdir())
     with pytest.raises(ConnectionError, match="absent chunk 0"):

@@ -1,7 +1,8 @@
 """Which shards and versions a node holds in memory and offers to a search."""
 
+import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import numpy as np
@@ -13,6 +14,8 @@ from refbank.errors import InvalidInputError
 from refbank.replication.row_files import RowFiles
 from refbank.replication.subscriber import LoadedVersion
 from refbank.search import ExactIndex
+from refbank.server.archive.downloader import Downloader
+from refbank.server.chunks.download import NoChunksError
 from refbank.server.scoring.replica import BankReplica
 from refbank.storage.blobs import BlobStore
 
@@ -48,6 +51,46 @@ async def test_restarted_replica_counts_the_bases_on_its_disk(nodes):
     for layout in layouts:
         replica.blobs.delete(layout.base)
     assert await restarted.count_stored_shards() == 0
+
+
+@pytest.mark.timeout(300)
+async def test_a_base_is_opened_once_while_the_next_one_arrives(nodes, monkeypatch, create_rows):
+    await nodes[0].submit_rows(1)
+    await nodes[0].publish_version()
+    replica, has_opened = BankReplica(nodes[0].archive, Mock(), 1), asyncio.Event()
+    manifest = await replica.fetch_manifest(nodes[0].catalog.heads["p"].digest)
+    shards = [write_base(replica.blobs, ExactIndex.build(create_rows(9, seed))) for seed in (0, 1)]
+    manifest = msgspec.structs.replace(manifest, shards=tuple(shards))
+    replica.fetch_manifest = AsyncMock(return_value=manifest)
+    opened_bases, open_layout = [], replica._open_shard
+
+    async def fetch_blobs(digests):
+        if manifest.shards[1].base in digests:
+            await has_opened.wait()
+
+    async def record_opening(layout, previous, thread_count=1):
+        opened_bases.extend([] if previous else [layout.base])
+        has_opened.set()
+        return await open_layout(layout, previous, thread_count)
+
+    monkeypatch.setattr("refbank.server.scoring.replica._MIN_OVERLAPPED_VALUE_COUNT", 0)
+    replica._source, replica._open_shard = SimpleNamespace(fetch_blobs=fetch_blobs), record_opening
+    loads = [replica.load_version(manifest.digest, [0, 1]) for _ in range(2)]
+    first, second = await asyncio.gather(*loads)
+    assert first is second and opened_bases == [shard.base for shard in shards]
+    assert [shard.index.residency for shard in first.shards.values()] == ["rows", "rows"]
+
+
+@pytest.mark.parametrize("release", ["0.6.0", "behind a proxy"])
+async def test_a_large_blob_is_read_whole_from_a_node_that_sends_no_chunks(nodes, release):
+    digest, fetcher = nodes[1].write_rows(1), nodes[2].archive.fetcher
+    fetcher._sends_chunks = lambda _: release != "0.6.0"
+    fetcher.chunks.fetch_blob = AsyncMock(side_effect=NoChunksError("HTTP 400"))
+    fetcher._downloader, fetcher._download_whole_blob = Downloader(Mock()), AsyncMock()
+    nodes[2].watch_call = lambda _, call: call
+    await fetcher._download_large_blob(nodes[1].member, digest, 2**29)
+    fetcher._download_whole_blob.assert_awaited_once_with(nodes[1].member, digest, None)
+    assert fetcher.chunks.fetch_blob.await_count == (release != "0.6.0")
 
 
 def open_row_files(blobs, layout, previous=None):

@@ -14,12 +14,12 @@ from weakref import WeakValueDictionary
 
 import msgspec
 
-from refbank.errors import RefbankError, UnavailableError
+from refbank.errors import RefbankError
 from refbank.protocol.messages import Member
 from refbank.protocol.transport import Transport
 from refbank.server.chunks.connection import CHUNKS_PATH, ChunkSupply, SourceConnection
 from refbank.server.chunks.digests import ChunkLayout
-from refbank.server.chunks.download import ChunkedDownload
+from refbank.server.chunks.download import ChunkedDownload, NoChunksError
 from refbank.server.chunks.offers import OFFER_PATH, ChunkOffer, ChunkOffers
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.concurrency import Signal, start_background_task
@@ -76,7 +76,7 @@ class ChunkTransfers:
         for request in asyncio.as_completed(requests):
             if (offer := await request) is not None:
                 return offer
-        raise UnavailableError(f"no storage node offers the chunks of blob {digest}")
+        raise NoChunksError(f"no storage node offers the chunks of blob {digest}")
 
     async def fetch_blob(
         self, digest: str, transport: Transport, list_holders: Callable[[], Sequence[Member]]

@@ -32,6 +32,7 @@ from refbank.server.archive.small_blobs import (
     SMALL_BLOBS_PATH,
     store_small_blobs,
 )
+from refbank.server.chunks.download import NoChunksError
 from refbank.server.cluster.catalog import FEATURE_LEVEL_0_6, FEATURE_LEVEL_0_7
 from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.distribution_tree import list_plant_nodes
@@ -317,17 +318,19 @@ class BlobFetcher:
 
     async def _download_large_blob(self, member: Member, digest: str, size_bytes: int) -> None:
         downloader, directory = self._downloader, self._blobs.directory
-        admission = downloader.admit_large_blob(directory, size_bytes, is_cache=self._is_cache)
+        admit = functools.partial(
+            downloader.admit_large_blob, directory, size_bytes, is_cache=self._is_cache
+        )
 
         async def download_chunks() -> None:
-            async with admission:
+            async with admit():
                 list_holders = functools.partial(self._list_chunk_holders, member, digest)
                 await self.chunks.fetch_blob(digest, downloader.transport, list_holders)
 
         if self._sends_chunks(member):
             key = f"download of the chunks of {digest}"
-            await asyncio.shield(self._transfers.start_task(key, download_chunks))
-        else:
-            async with admission:
-                call = self._download_whole_blob(member, digest, None)
-                await self._peers.watch_call(member, call)
+            with suppress(NoChunksError):
+                return await asyncio.shield(self._transfers.start_task(key, download_chunks))
+        async with admit():
+            call = self._download_whole_blob(member, digest, None)
+            return await self._peers.watch_call(member, call)

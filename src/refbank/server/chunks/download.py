@@ -24,7 +24,7 @@ from refbank.server.chunks.connection import (
     SourceConnection,
 )
 from refbank.server.chunks.offers import ChunkOffer
-from refbank.server.chunks.schedule import ChunkSchedule, compute_batch_count
+from refbank.server.chunks.schedule import ABSENT, ChunkSchedule, compute_batch_count
 from refbank.server.concurrency import Signal
 from refbank.storage.blob_files import BlobFile
 from refbank.storage.blobs import BlobStore
@@ -40,6 +40,10 @@ _MIN_POLL_SECONDS = 0.03  # between two requests for the counts of a source that
 _SYNC_BYTES = 2**26  # one sync of a whole blob would stall the disk's other writers
 
 logger = logging.getLogger(__name__)
+
+
+class NoChunksError(UnavailableError):
+    """Not one chunk has arrived, as when a proxy refuses the upgrade."""
 
 
 class _WrongChunkError(ConnectionError):
@@ -196,7 +200,9 @@ class ChunkedDownload:
             raise self._disk_error
         is_idle = not any(source.is_sending for source in self._holders.values())
         if is_idle and now - self._progressed_at > IDLE_TIMEOUT_SECONDS:
-            raise UnavailableError(f"no node sends the missing chunks of blob {self._digest}")
+            has_chunks = min(self.supply.read_send_counts()) != ABSENT
+            error_type = UnavailableError if has_chunks else NoChunksError
+            raise error_type(f"no node sends the missing chunks of blob {self._digest}")
 
     async def fetch_blob(
         self, list_holder_urls: Callable[[], Collection[str]], peer_urls: Iterable[str]

@@ -35,6 +35,7 @@ from refbank.system.files import read_checked_file, write_checked_file
 from refbank.system.memory import read_available_memory_bytes, read_total_memory_bytes
 
 _UNUSED_SECONDS = 60.0  # a superseded version stays loaded this long after its last use
+_MIN_OVERLAPPED_VALUE_COUNT = 2**23  # Smaller bases arrive sooner if they are fetched together.
 _LOAD_MEMORY_RATIO = 2  # Other banks may be loading too.
 
 
@@ -99,16 +100,19 @@ class BankReplica(Subscriber):
         self, manifest: Manifest, layouts: Mapping[int, ShardLayout], thread_count: int
     ) -> LoadedVersion:
         """Download new bases one at a time, and open each while the next one arrives."""
-        if len(new := self._list_new_layouts(layouts)) < 2:
+        new = self._list_new_layouts(layouts)
+        value_count = manifest.dimension * sum(layout.base_row_count for layout in new)
+        if len(new) < 2 or value_count < _MIN_OVERLAPPED_VALUE_COUNT:
             return await super()._fetch_layouts(manifest, layouts, thread_count)
         # A concurrent load of the same bases would hold them in memory twice.
         async with self._base_locks.setdefault(new[0].base, asyncio.Lock()):
             new, spares = self._list_new_layouts(layouts), list[OpenShard]()
-            deltas = [digest for layout in layouts.values() for digest in layout.deltas]
+            others = {digest for layout in layouts.values() for digest in layout.list_blobs()}
+            others.difference_update(layout.base for layout in new)
             arrivals = asyncio.Queue[ShardLayout]()
 
             async def fetch_bases() -> None:
-                await self._source.fetch_blobs([manifest.router, *deltas])
+                await self._source.fetch_blobs([manifest.router, *others])
                 for layout in new:
                     await self._source.fetch_blobs([layout.base])
                     arrivals.put_nowait(layout)

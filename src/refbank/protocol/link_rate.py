@@ -80,7 +80,7 @@ class _Interval(NamedTuple):
 
     seconds: float
     delivered_rate: float  # smoothed
-    peak_rate: float  # of the last second
+    peak_rate: float  # of the last second, or of at least 8 intervals
     capacity_rate: float  # the peak of the last half minute
     queue_seconds: float
     target_seconds: float
@@ -188,7 +188,7 @@ class LinkRate:
         return _Interval(
             seconds,
             delivered,
-            self._peak.update_maximum(delivered, seconds),
+            self._peak.update_maximum(delivered, min(seconds, _PEAK_SECONDS / 8)),
             capacity,
             max(round_trip_seconds - self._base_seconds - noise_seconds, 0.0),
             target_seconds,
@@ -231,7 +231,7 @@ class LinkRate:
         if interval.is_shared:
             rate = min(rate, _SHARED_GAIN * interval.delivered_rate)
         if _is_draining(cycle_seconds, interval):
-            gain = max(1 - 2 * interval.queue_seconds / _DRAIN_SECONDS, 0.4)
+            gain = max(1 - 1.5 * interval.queue_seconds / _compute_drain_seconds(interval), 0.4)
             rate = min(rate, min(gain, _DRAIN_GAIN) * interval.delivered_rate)
         return max(rate, min_rate)
 
@@ -264,10 +264,13 @@ class LinkRate:
         return gain * delivered_rate + interval.fairness_rate
 
 
-def _is_draining(cycle_seconds: float, interval: _Interval) -> bool:
+def _compute_drain_seconds(interval: _Interval) -> float:
     """A slow link has long intervals, and needs several of them."""
-    seconds = max(_DRAIN_SECONDS, 3 * min(interval.seconds, _MAX_INTERVAL_SECONDS))
-    return cycle_seconds % _CYCLE_SECONDS > _CYCLE_SECONDS - seconds
+    return max(_DRAIN_SECONDS, 3 * min(interval.seconds, _MAX_INTERVAL_SECONDS))
+
+
+def _is_draining(cycle_seconds: float, interval: _Interval) -> bool:
+    return cycle_seconds % _CYCLE_SECONDS > _CYCLE_SECONDS - _compute_drain_seconds(interval)
 
 
 def _compute_min_rate(interval: _Interval) -> float:

@@ -56,8 +56,10 @@ class OverloadedError(UnavailableError):
         is_shedding: bool = False,
         retry_seconds: float | None = None,
         was_announced: bool = False,
+        is_costly: bool = False,
     ) -> None:
         super().__init__(*arguments)
+        self.is_costly = is_costly  # Refusals take a large share of the node's time.
         self.was_announced = was_announced  # The node refused the request before its body was sent.
         self.retry_seconds = retry_seconds  # An earlier retry would only add to the overload.
         self.is_shedding = is_shedding  # The node refuses so many live parts that no retry helps.

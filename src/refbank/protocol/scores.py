@@ -103,8 +103,9 @@ class ShardReply(ReplyPermissions, frozen=True, kw_only=True, omit_defaults=True
     utilization: float = 0.0  # recent share of the scoring threads in use; 1 while parts wait
     seconds: float = 0.0  # from the end of the request to this reply
     error: ErrorResponse | None = None
-    is_shedding: bool = False  # see OverloadedError, like the next
+    is_shedding: bool = False  # see OverloadedError, like the next two
     was_announced: bool = False
+    is_costly: bool = False
     replica_count: int = 0  # in the node's route, if the part type has recently had refusals
 
 

@@ -61,6 +61,7 @@ async def request_shard_scores(
                 reply.error.message,
                 is_shedding=reply.is_shedding,
                 was_announced=reply.was_announced,
+                is_costly=reply.is_costly,
             )
         raise create_error(reply.error)
     distances, vector_ids = np.frombuffer(frame.body, "<f8").reshape(2, len(patches))

@@ -306,6 +306,7 @@ class RemoteScorer:
             self._gateway_failed_at = time.monotonic()
             if isinstance(error, OverloadedError):
                 self._gateway_overloaded_at = self._gateway_failed_at
+                error.is_costly = True  # It has ended the connection.
             raise
         return ScoreResult.decode(headers, body)
 
@@ -317,10 +318,8 @@ class RemoteScorer:
         excluded_ids: VectorIds | None,
         priority: Priority,
     ) -> ScoreResult:
-        started_at, offered_count = time.monotonic(), 1
-        if priority == "live":  # A gateway's refusal ends the connection.
-            is_costly = started_at < self._gateway_overloaded_at + _EXPECTATION_SECONDS
-            offered_count = self._throttle.offer_part(started_at, is_refusal_costly=is_costly)
+        started_at = time.monotonic()
+        offered_count = self._throttle.offer_part(started_at) if priority == "live" else 1
         if not offered_count:
             raise OverloadedError(f"the nodes of part_type={self._part_type!r} are shedding load")
         next_options = CallOptions(priority, started_at + timeout_seconds, None, offered_count)
@@ -342,7 +341,7 @@ class RemoteScorer:
             if priority == "background":
                 return True
             if error.is_shedding:
-                self._throttle.record_refusal(time.monotonic())
+                self._throttle.record_refusal(time.monotonic(), is_costly=error.is_costly)
             is_late = elapsed_seconds > _OVERLOAD_SECONDS_PER_PART * part_count
             if error.is_shedding or is_late or self._retry_tokens < part_count:
                 return False
@@ -360,7 +359,7 @@ class RemoteScorer:
                 now, keepalive_at = time.monotonic(), self._connection.health.keepalive_at
                 is_timeout = now >= started_at + timeout_seconds - _TIMER_ERROR_SECONDS
                 if priority == "live" and is_timeout and keepalive_at > started_at:
-                    self._throttle.record_refusal(now)
+                    self._throttle.record_refusal(now, is_costly=True)
                 raise
         if priority == "live":
             self._throttle.record_answer(time.monotonic())

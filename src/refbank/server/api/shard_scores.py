@@ -363,6 +363,7 @@ class _Session(FrameConnection):
             error=ErrorResponse(code=error.code, message=str(error)),
             is_shedding=isinstance(error, OverloadedError) and error.is_shedding,
             was_announced=was_announced,
+            is_costly=isinstance(error, OverloadedError) and error.is_costly,
             replica_count=self._node.scoring.replica_counts.get(self._part_type_name, 0),
         )
         self.send_frame(msgspec.json.encode(reply))

@@ -12,6 +12,7 @@ from collections.abc import Callable, Hashable
 from typing import NamedTuple
 
 from refbank.errors import OverloadedError
+from refbank.server.scoring.fair_queue import DecayingSum
 from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateMeter
 from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
 
@@ -31,8 +32,9 @@ _BURST_SECONDS = 1.0  # from the first wait; also the longest wait for the worke
 _MAX_LINK_WAIT_SECONDS, _MAX_BACKGROUND_WAIT_SECONDS = 2.0, 4.0
 _OVERLOAD_SECONDS = 4.0  # without bursts, after the refusal of a credential's only ticket
 _MAX_BURST_COUNT = 8  # of one sender's live parts; each costs it a connection
-_MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS, _WAIT_PART_COUNT = 0.15, 0.5, 6
+_MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS, _WAIT_PART_COUNT = 0.1, 0.5, 6
 _SHEDDING_SHARE, _DECISION_COUNT = 0.2, 50  # of refusals, and over how many it is averaged
+_COSTLY_REFUSAL_COUNT = 300  # in the last 2 s; they take a few percent of a core
 # Bodies without a grant are stopped if there are this many, and the link needs this long for them.
 _MAX_UNGRANTED_COUNT, _MAX_UNGRANTED_SECONDS = 4, 0.5
 
@@ -103,7 +105,7 @@ class GrantQueue:
         self._challenger: Ticket | None = None  # the last one whose sender's rate was known
         self._credits: dict[Hashable, _Credit] = {}  # by connection
         self._credit_bytes, self._credits_checked_at = 0, -math.inf
-        self.needs_ticks = False
+        self._refusals, self.needs_ticks = DecayingSum(), False
 
     def get_link_rate(self) -> float | None:
         return self._live.window.saturated_rate
@@ -317,10 +319,12 @@ class GrantQueue:
 
     def _refuse_ticket(self, ticket: Ticket, lane: _Lane, now: float) -> OverloadedError:
         is_link = lane.count_blocking_bytes(ticket.byte_count, now)
+        self._refusals.add_value(1.0, now)
         return OverloadedError(
             f"this node's {'link' if is_link else 'scoring queue'} is full: {lane.waiting.count} "
             f"requests wait, and {len(lane.transfers)} are in transit",
             is_shedding=lane.record_decision(True, now),
+            is_costly=self._refusals.value > _COSTLY_REFUSAL_COUNT,
         )
 
     def _predict_rate(self, lane: _Lane) -> float:

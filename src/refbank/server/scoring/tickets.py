@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from refbank.errors import OverloadedError
 
 _MIN_PROGRESS_BYTES = 2**12
+_MIN_POLLED_SECONDS = 0.04  # Each poll releases the GIL, and a fast link needs none.
 _LATE_SHARE = 0.8  # of the time from a grant to the deadline
 _ABANDONED_SECONDS = 1.5  # A hedge ends a transfer earlier.
 
@@ -55,6 +56,8 @@ class Ticket:
 
     def poll_progress(self, now: float) -> int:
         """Return the bytes that have arrived since the last call."""
+        if now < self.started_at + _MIN_POLLED_SECONDS:
+            return 0
         previous_bytes = self.received_bytes
         byte_count = self.count_received_bytes(previous_bytes if self.is_polled else None)
         self.received_bytes, self.is_polled = min(byte_count, self.byte_count), True

@@ -183,15 +183,14 @@ def test_bank_spreads_although_one_more_replica_alone_would_not_help():
     assert len(plan_placement(load_plan(hosts, plan), demands)["hot"]) >= 10
 
 
-@pytest.mark.parametrize(("other_core_count", "is_added"), [(0.0, True), (0.235, False)])
+@pytest.mark.parametrize(("other_core_count", "is_added"), [(0.0, True), (0.3, False)])
 def test_added_replica_moves_only_idle_rows_to_the_disk(other_core_count, is_added):
     hosts = create_hosts(3, 8 * GIB)
     hosts[2] = replace(hosts[2], memory_bytes=4 * GIB)  # for the rows of one bank
     members, shards = [host.member for host in hosts], (0, 1, 2, 3)
-    plan = {"busy": dict.fromkeys(members[:2], shards), "other": {members[2]: shards}}
-    demands = [
-        create_demand("busy", 1.4),
-        create_demand("other", other_core_count, replica_count=1),
-    ]
+    plan = {name: dict.fromkeys(members[:2], shards) for name in ("busy", "base")}
+    plan["other"] = {members[2]: shards}
+    demands = [create_demand("busy", 1.4), create_demand("base", 0.6)]
+    demands.append(create_demand("other", other_core_count, replica_count=1))
     later_plan = plan_placement(load_plan(hosts, plan), demands)
     assert (members[2] in later_plan["busy"]) == is_added

@@ -109,6 +109,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Codes in memory, rows on disk](replica-rows-on-disk.md)
 - [Replicas of a busy part type](replicas-of-busy-part-types.md)
 - [A replica that cannot load a version](stuck-replicas.md)
+- [One pacer for all bulk transfers](link-pacing.md)
 - [Uploads pause for a station's live parts](upload-pacing.md)
 
 ## Stations

@@ -18,6 +18,8 @@ Transfers inside the storage group are unchanged. Acknowledgements depend on the
 
 ## Pacing
 
+Release 0.7.0 has [another controller](link-pacing.md), for all transfers.
+
 | Option | Outcome |
 | --- | --- |
 | A configured rate for each plant | Not built. Its default would be wrong for almost every link. |

@@ -112,6 +112,8 @@ A merger that scoring saturates still loses its merge to an idle node: 48,000 ro
 
 ## Not solved
 
+Release 0.7.0 replaced the turns by [pacing](link-pacing.md), and [fixed the second item](bugs/slow-link-stops-publishing.md).
+
 - A client whose only endpoint is the slow node waits for that link, if replication saturates it.
 - If the only majority includes a saturated link, etcd keeps losing its leader, and nothing may be published until the load or the fault ends.
   These two have no test. They depend on which packets a full queue drops, and at a rate that always fails, no implementation could pass.

@@ -18,7 +18,7 @@ _DEFERRAL_SECONDS = 1.0
 def _list_deferred_members(
     peers: Peers, members: Sequence[Member], is_enough: Callable[[list[Member]], bool]
 ) -> list[Member]:
-    slow = [m for m in members if peers.has_slow_link(m) and m != peers.member]
+    slow = [m for m in members if m != peers.member and peers.has_slow_link(m)]
     if slow and is_enough([m for m in members if m not in slow and peers.get_state(m)]):
         return slow
     return []

@@ -9,6 +9,7 @@ import random
 import socket
 import socketserver
 import ssl
+import sys
 import threading
 from types import SimpleNamespace
 
@@ -100,6 +101,21 @@ def test_only_the_missing_chunks_of_a_failed_request_are_claimed_again():
     assert schedule.claim_chunks(bytes(2), 2, 0.0) == [second] and not schedule.is_complete
     schedule.record_chunk(second)
     assert schedule.is_complete
+
+
+def test_another_thread_never_sees_a_schedule_with_a_missing_chunk_as_complete():
+    schedule, observations, previous_trace = ChunkSchedule(1), set(), sys.gettrace()
+
+    def observe_line(*_):
+        observations.add(schedule.is_complete)
+        return observe_line
+
+    sys.settrace(observe_line)
+    try:
+        schedule.release_chunks(schedule.claim_chunks(b"\0", 1, 0.0))
+    finally:
+        sys.settrace(previous_trace)
+    assert observations == {False}
 
 
 def test_requests_grow_on_a_fast_or_long_link_and_shrink_on_a_slow_one():
@@ -238,7 +254,7 @@ async def test_storage_is_read_only_if_the_peers_send_nothing(
     holder, peers = start_source(read_content), [start_source(read_content, supply) for _ in "abc"]
     await run_download(create_download(tmp_path, is_direct=False), [holder], peers)
     assert (tmp_path / DIGEST).read_bytes() == CONTENT
-    assert holder.connection_count == (0 if have_chunks else 1)
+    assert (holder.read_count == 0) == have_chunks
 
 
 async def test_a_receiver_passes_chunks_on_before_it_has_all(tmp_path, start_source):

@@ -39,13 +39,14 @@ class ChunkSchedule:
     def __init__(self, chunk_count: int, rng: random.Random | None = None) -> None:
         # The random order breaks ties, so that receivers get different chunks to exchange.
         order = (rng or random.Random()).sample(range(chunk_count), chunk_count)
-        self._unclaimed = dict.fromkeys(order)
+        self._unclaimed, self._missing = dict.fromkeys(order), set(order)
         self._claims: dict[int, _Claim] = {}
         self._request_seconds = deque([_INITIAL_SECONDS], _SAMPLE_COUNT)
 
     @property
     def is_complete(self) -> bool:
-        return not self._unclaimed and not self._claims
+        """Unlike the methods, it needs no lock."""
+        return not self._missing
 
     def _list_late_chunks(self, now: float) -> list[int]:
         """The timeout doubles with each source, since the receiver's link may be the slow one."""
@@ -72,6 +73,7 @@ class ChunkSchedule:
         """Call it once the chunk is verified and written."""
         self._unclaimed.pop(index, None)
         self._claims.pop(index, None)
+        self._missing.discard(index)
 
     def record_request(self, seconds: float) -> None:
         self._request_seconds.append(seconds)

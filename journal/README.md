@@ -8,6 +8,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 
 - [No GPU back end](gpu-backend.md)
 - [Search: wrong kernels on ARM](search-arm.md)
+- [Search: the limit of the AVX2 path](search-avx2.md)
 - [Search: stopping and pausing](search-cancellation.md)
 - [Search: how rows are divided into cells](search-cells.md)
 - [Search: a cell for each overlapping component](search-components.md)

@@ -3,9 +3,12 @@
 import contextlib
 import functools
 import math
+import os
 import queue
+import sys
 import threading
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -210,6 +213,26 @@ def test_owner_prepares_staggered_slices_for_the_idle_workers(node, monkeypatch,
     assert len(set(thread_ids)) == 1 and len(set(durations)) == 3 - leaves_core_free
     assert max(durations) == pytest.approx(workers._JOINED_SLICE_SECONDS)
     wait_until(lambda: len(node.workers._idle_inboxes) == 4)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="other systems have no affinity")
+def test_idle_workers_wake_on_disjoint_cores_and_regain_all_of_them(node, monkeypatch):
+    monkeypatch.setattr(fair_queue, "_SECONDS_PER_WORKER", 1e-6)
+    all_cores, affinities = set(range(8)), defaultdict(list)
+
+    def set_affinity(native_id, cores):
+        affinities[native_id or threading.get_native_id()].append(set(cores))
+
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: all_cores)
+    monkeypatch.setattr(os, "sched_setaffinity", set_affinity)
+    monkeypatch.setattr("refbank.system.cores._libc", SimpleNamespace(sched_getcpu=lambda: 5))
+    node.start(4)
+    wait_until(lambda: len(node.workers._idle_inboxes) == 4)
+    assert node.submit_job("s", PARTS[0]) is node.check_next_outcome()
+    wait_until(lambda: len(node.workers._idle_inboxes) == 4)
+    restricted, restored = zip(*affinities.values(), strict=True)
+    assert sorted(core for cores in restricted for core in cores) == [0, 1, 2, 3, 4, 6, 7]
+    assert restored == 3 * (all_cores,)
 
 
 def test_no_wake_up_is_lost_when_a_core_is_left_free(node):

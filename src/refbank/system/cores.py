@@ -5,6 +5,7 @@ import ctypes
 import math
 import os
 import sys
+from collections.abc import Sequence
 
 from refbank.system.cgroups import read_core_limit
 
@@ -34,3 +35,26 @@ def claim_core(used_cores: set[int]) -> None:
             os.sched_setaffinity(0, allowed_cores - used_cores.copy())
             os.sched_setaffinity(0, allowed_cores)
     used_cores.add(_libc.sched_getcpu())
+
+
+def spread_threads(native_ids: Sequence[int]) -> set[int] | None:
+    """Restrict sleeping threads to disjoint sets of the cores that the caller does not run on.
+
+    In a virtual machine, Linux takes halted cores for busy ones, and wakes many threads on few
+    cores. Each thread must pass the result to `restore_affinity` once it runs.
+    """
+    if _libc is not None:
+        with contextlib.suppress(AttributeError, OSError):
+            allowed_cores = os.sched_getaffinity(0)
+            other_cores = sorted(allowed_cores - {_libc.sched_getcpu()})
+            for index, native_id in enumerate(native_ids[: len(other_cores)]):
+                with contextlib.suppress(OSError):
+                    os.sched_setaffinity(native_id, other_cores[index :: len(native_ids)])
+            return allowed_cores
+    return None
+
+
+def restore_affinity(allowed_cores: set[int] | None) -> None:
+    if allowed_cores is not None:
+        with contextlib.suppress(OSError):
+            os.sched_setaffinity(0, allowed_cores)

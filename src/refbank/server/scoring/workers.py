@@ -27,6 +27,7 @@ from refbank.search.cpu.query.workspace import WORKSPACE_RESERVE
 from refbank.server.concurrency import log_failure
 from refbank.server.scoring.fair_queue import AccountKey, Batch, FairQueue, Job
 from refbank.server.scoring.searches import CallAbandonedError, Scores, SearchJob, search_jobs
+from refbank.system.cores import restore_affinity, spread_threads
 
 # Each slice ends with about 0.1 ms of Python and an exchange of the GIL. A live part may have to
 # wait for a slice of a joining worker, or of a delayed search.
@@ -74,7 +75,11 @@ class _Call(NamedTuple):
     run_slice: Callable[[], bool]
 
 
-_Inbox = queue.SimpleQueue[_Call | None]  # of an idle worker; with None, it claims work itself
+class _Inbox(queue.SimpleQueue[_Call | None]):
+    """Wakes an idle worker. After None, the worker claims work itself."""
+
+    native_id = 0
+    allowed_cores: set[int] | None = None  # while the worker is restricted to fewer
 
 
 class _WorkerState(threading.local):
@@ -185,14 +190,20 @@ class ScoringWorkers:
         """Call it under the lock. Workers that woke each other would start 0.5 ms apart."""
         idle_count = self._count_idle_workers()
         count = self._queue.claim_idle_workers(batch, idle_count - self._is_waking, idle_count)
-        for index in range(count):
-            # They must not all return at once, and then wait for the GIL.
-            seconds = self._compute_joined_seconds(batch) * (count - index) / count
-            call = self._create_call(batch, seconds, is_prepared=True)
-            self._idle_inboxes.pop().put(call)
+        if count == 0:
+            return
+        seconds, allowed_cores = self._compute_joined_seconds(batch), None
+        # They must not all return at once, and then wait for the GIL.
+        calls = [self._create_call(batch, seconds * (1 - i / count), True) for i in range(count)]
+        inboxes = [self._idle_inboxes.pop() for _ in calls]
+        if 2 * count >= self.thread_count:  # Otherwise, other workers may have most of the cores.
+            allowed_cores = spread_threads([inbox.native_id for inbox in inboxes])
+        for inbox, call in zip(inboxes, calls, strict=True):
+            inbox.allowed_cores = allowed_cores
+            inbox.put(call)
 
     def _run_worker(self, inbox: _Inbox) -> None:
-        self._state.busy_since = time.monotonic()
+        self._state.busy_since, inbox.native_id = time.monotonic(), threading.get_native_id()
         while not self._is_stopped:
             try:
                 self._run_next_step(inbox)
@@ -210,7 +221,8 @@ class ScoringWorkers:
                 if not work[1]:
                     call = self._create_call(work[0], self._compute_joined_seconds(work[0]))
         if work is None:
-            call = wait_for_item(inbox)
+            if (call := wait_for_item(inbox)) is not None:
+                restore_affinity(inbox.allowed_cores)
             self._state.busy_since = time.monotonic()
         if call is not None:
             try:

@@ -43,7 +43,7 @@ from refbank.testing.waiting import wait_until
 MAX_P99_MS = 100.0
 RATE_STEP, RATE_RESOLUTION = 1.3, 1.05
 OVERLOAD_RATIO = 4
-RECOVERY_SECONDS = 3.0
+MAX_WARM_UP_SECONDS = 12.0
 
 
 def measure_search_seconds(client, banks, thread_count):
@@ -116,8 +116,9 @@ def run_merges(client, banks):
 
 
 class Trials:
-    def __init__(self, load, config, process_ids, duration_seconds):
-        self.load, self.config, self.duration_seconds = load, config, duration_seconds
+    def __init__(self, load, config, process_ids, options):
+        self.load, self.config, self.duration_seconds = load, config, options.trial_seconds
+        self.recovery_seconds = options.recovery_seconds
         self.processes = list(map(psutil.Process, process_ids))
         self.results = {}  # by rate
 
@@ -134,18 +135,19 @@ class Trials:
                     seconds += int(path.read_text().split()[1]) / 1e9
         return seconds
 
-    def run_trial(self, rate, label="trial"):
+    def run_trial(self, rate, label="trial", max_seconds=math.inf):
         """Return whether `rate` is sustained."""
+        duration_seconds = min(self.duration_seconds, max_seconds)
         self.load.connect_stations(rate)
-        if self.results and next(reversed(self.results.values()))["refused"]:
-            self.load.send_parts(0.2 * rate, RECOVERY_SECONDS)  # Clients forget the overload.
+        if self.recovery_seconds and self.results and [*self.results.values()][-1]["refused"]:
+            self.load.send_parts(0.2 * rate, self.recovery_seconds)
         phases, cpu_seconds = read_phases(self.config), self.read_cpu_seconds()
         runnable_seconds = self.read_runnable_seconds()
-        _, latencies, client_seconds = self.load.send_parts(rate, self.duration_seconds)
+        _, latencies, client_seconds = self.load.send_parts(rate, duration_seconds)
         served = latencies[np.isfinite(latencies)]
         percentiles, count = compute_percentiles(served), max(len(served), 1)
         self.results[rate] = result = {
-            "served": len(served) / self.duration_seconds,
+            "served": len(served) / duration_seconds,
             "refused": len(latencies) - len(served),
             "p50_ms": percentiles.p50,
             "p99_ms": percentiles.p99,
@@ -178,6 +180,7 @@ def parse_options():
     parser.add_argument("--node-count", type=int, default=1)
     parser.add_argument("--cores-per-node", type=int, default=8)
     parser.add_argument("--trial-seconds", type=float, default=12)
+    parser.add_argument("--recovery-seconds", type=float, default=3, help="after a refusal")
     parser.add_argument("--upload-period-seconds", type=float, default=5, help="after a version")
     parser.add_argument("--initial-rate", type=float, help="default: 30%% of the bare search's")
     parser.add_argument("--rates", type=float, nargs="+", help="try only these rates")
@@ -235,9 +238,9 @@ def measure_rate(options, banks, search_seconds, cores):
         initial_rate = options.initial_rate or 0.3 * core_count / search_seconds.mean()
         with OpenLoad(admin, config, banks, cores[core_count:]) as load:
             process_ids = map(cluster.get_process_id, range(cluster.node_count))
-            trials = Trials(load, config, process_ids, options.trial_seconds)
+            trials = Trials(load, config, process_ids, options)
             replicate_everywhere(admin, cluster.node_count)
-            trials.run_trial(0.8 * initial_rate, "warm-up")
+            trials.run_trial(0.8 * initial_rate, "warm-up", MAX_WARM_UP_SECONDS)
             with run_merges(admin, banks) as versions:
                 if options.rates:
                     rate = max([0.0, *filter(trials.run_trial, options.rates)])

@@ -257,6 +257,18 @@ async def test_storage_is_read_only_if_the_peers_send_nothing(
     assert (holder.read_count == 0) == have_chunks
 
 
+async def test_a_receiver_whose_first_peers_are_all_slow_adds_another(
+    tmp_path, start_source, monkeypatch
+):
+    monkeypatch.setattr(chunk_connection, "IDLE_TIMEOUT_SECONDS", 3600)
+    monkeypatch.setattr(chunk_download, "_MAX_PEER_DELAY_SECONDS", 3600)
+    monkeypatch.setattr(chunk_download, "_PEER_INTERVAL_SECONDS", 0.1)
+    fast = start_source(read_content)
+    peers = [*(start_holder_after(start_source, fast.has_read) for _ in range(3)), fast]
+    await run_download(create_download(tmp_path, is_direct=False), [], peers)
+    assert (tmp_path / DIGEST).read_bytes() == CONTENT
+
+
 async def test_a_receiver_passes_chunks_on_before_it_has_all(tmp_path, start_source):
     """The holder keeps its last chunk until the second receiver has read all others."""
     holder = start_source(read_content, ChunkSupply(ChunkLayout(len(CONTENT)), is_complete=False))

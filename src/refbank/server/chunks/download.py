@@ -36,6 +36,7 @@ _LISTED_PEER_COUNT = 3  # of the offer's; the others replace those that fail
 _MAX_PEER_COUNT = 8  # with those that have connected to this node
 _RETRY_SECONDS = 0.5
 _MAX_PEER_DELAY_SECONDS = 2.0
+_PEER_INTERVAL_SECONDS = 2.0  # Without a holder, further peers are added, as the first may be slow.
 _MIN_POLL_SECONDS = 0.03  # between two requests for the counts of a source that has nothing new
 _SYNC_BYTES = 2**26  # one sync of a whole blob would stall the disk's other writers
 
@@ -213,7 +214,9 @@ class ChunkedDownload:
             while not self._schedule.is_complete:
                 count = self._changed.count
                 self._check_progress(now := time.monotonic())
-                while spare_urls and self._count_peers() < _LISTED_PEER_COUNT:
+                added_count = 0 if self._is_direct else (now - started_at) // _PEER_INTERVAL_SECONDS
+                peer_count = min(_LISTED_PEER_COUNT + added_count, _MAX_PEER_COUNT)
+                while spare_urls and self._count_peers() < peer_count:
                     self.add_peer(spare_urls.pop(0))
                 self._is_direct |= self._needs_holders(now)
                 for url in list_holder_urls() if self._is_direct else ():

@@ -3,9 +3,10 @@
 from collections import Counter
 from dataclasses import replace
 
+import msgspec
 import pytest
 
-from refbank.server.scoring.planning import plan_placement
+from refbank.server.scoring.planning import Demand, plan_placement
 from tests.server.test_planning import GIB, create_demand, create_hosts, list_replicas, load_plan
 
 
@@ -137,6 +138,17 @@ def test_bank_whose_replicas_are_all_on_saturated_nodes_gets_one_elsewhere():
     assert destination not in plan["hot"] and len(plan["quiet"]) == 2
     later_plan = plan_placement(start_loads(hosts, idle_plan | {"new": {}}, plan), demands)
     assert later_plan["quiet"].keys() - idle_plan["quiet"].keys() == {destination}
+
+
+def test_only_small_banks_leave_saturated_nodes_while_all_others_load_the_busy_one():
+    hosts, demands = create_hosts(12), [create_demand("hot", 8.0), create_demand("large")]
+    for index in range(8):
+        demand = create_demand(f"small{index}")
+        demands.append(Demand(msgspec.structs.replace(demand.part_type, capacity=2000), 2000, 0.0))
+    assignment = plan_placement(hosts, [create_demand("hot")])["hot"]
+    plan = plan_placement(load_plan(hosts, {d.name: assignment for d in demands}), demands)
+    assert len(plan.pop("hot")) == 12 and plan.pop("large") == assignment
+    assert all(len(members.keys() - assignment.keys()) == 1 for members in plan.values())
 
 
 def test_new_banks_avoid_saturated_nodes():

@@ -38,6 +38,7 @@ _LOAD_OVERCOMMIT = 1.5  # A busy bank's added replica moves idle banks' rows to 
 _DISPLACEMENT_RATIO = 3.0  # of that replica's share of the node to theirs
 # Of a moved bank's destination, after the move, to its source before it: in memory, or in load.
 _MAX_MOVE_RATIO = 0.9
+_MAX_LOAD_SLOWDOWN = 1.1  # of a node's largest pending load, by banks that leave saturated nodes
 _SMALL_BANK_SHARE = 0.01  # of the bytes on its node
 # Unfinished loads, beyond which no replica is moved. Replicas pass a bank on to each other, so for
 # those that are added for load, it is the number of banks.
@@ -421,23 +422,31 @@ class _Planner:
         if not (saturated := self._loads.saturated_members):
             return
         pending, max_fill = self._list_pending_loads(), self._get_max_load_fill()
-        pending_names, loading = {name for name, _ in pending}, {member for _, member in pending}
+        pending_names, demands = {name for name, _ in pending}, {d.name: d for d in self._demands}
+        pending_sizes: dict[Member, list[int]] = {member: [] for member in self._hosts}
+        for name, member in pending:
+            pending_sizes[member].append(demands[name].bank_bytes)
+
+        def may_load(demand: Demand, member: Member) -> bool:
+            """A small bank hardly delays the load that relieves the saturated nodes."""
+            if not (sizes := pending_sizes[member]):
+                return len(pending_names) < self._max_pending_count
+            return sum(sizes) + demand.bank_bytes <= _MAX_LOAD_SLOWDOWN * max(sizes)
+
         banks = self._list_movable_banks()
         for source in sorted(saturated, key=lambda member: member.node_id):
             for demand in _iterate_with_pauses(reversed(banks[source])):
-                if len(pending_names) >= self._max_pending_count:
-                    return
-                if self.plan[demand.name].keys() <= saturated:
-                    for member in self._list_candidates(demand):
-                        if (
-                            member not in loading
-                            and self._may_receive(demand, member, max_fill)
-                            and self._keeps_busy_rows(demand, member, 0.0)
-                        ):
-                            self._move_replica(demand, source, member)
-                            pending_names.add(demand.name)
-                            loading.add(member)
-                            break
+                has_no_other_node = self.plan[demand.name].keys() <= saturated
+                for member in self._list_candidates(demand) if has_no_other_node else ():
+                    if (
+                        may_load(demand, member)
+                        and self._may_receive(demand, member, max_fill)
+                        and self._keeps_busy_rows(demand, member, 0.0)
+                    ):
+                        self._move_replica(demand, source, member)
+                        pending_names.add(demand.name)
+                        pending_sizes[member].append(demand.bank_bytes)
+                        break
 
     def balance_load(self) -> None:
         """Move busy banks off the nodes whose utilization is well above the mean."""

@@ -39,6 +39,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Thousands of part types](many-part-types.md)
 - [Downloads beside live parts](fleet-downloads.md)
 - [Placement under load](fleet-placement.md)
+- [A suddenly busy bank, and placement by load](busy-banks.md)
 - [The full fleet on 64 scoring cores](fleet-smaller-replicas.md)
 - [Replacing a storage node without an administrator](fleet-spares.md)
 - [What a real part costs in a node](node-cost.md)

@@ -1,6 +1,7 @@
 """Every writer of a node's disk counts what the others have been promised."""
 
 import contextlib
+import errno
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -19,7 +20,7 @@ from refbank.server.archive.disk_account import DiskAccount, SpaceRequest
 from refbank.server.cluster import keys, move_space
 from refbank.server.cluster.move_space import DiskUsage, check_move_space
 from refbank.server.ingest.record_set import Change, RecordSet, Update
-from refbank.server.ledger.tail import Tail
+from refbank.server.ledger.tail import Tail, get_tail_revision, list_tail_revision_keys
 from refbank.server.merging.compaction_space import CompactionSpace
 
 MB = 10**6
@@ -246,5 +247,39 @@ async def test_a_failed_merge_frees_only_its_own_recomputable_blobs(nodes):
     await archive.collect_garbage()
     digests = set(node.blobs.list_digests())
     assert {upload, own, shared} <= digests
-    await archive.collect_garbage(after_failed_merge=True)
+    await archive.collect_garbage(deletes_drafts=True)
     assert set(node.blobs.list_digests()) == digests - {own}
+
+
+@pytest.mark.parametrize("is_prefetch", [False, True])
+async def test_a_full_node_deletes_only_the_drafts_that_cannot_commit(nodes, is_prefetch):
+    """Each merger that has died leaves a draft, and no version comes to collect it."""
+    node, archive = nodes[0], nodes[0].archive
+
+    async def store_draft(number, source_id, store=node.blobs, **fields):
+        digest = write_segment(store, DELTA_KIND, added=np.arange(number))
+        result = await node.coordinator.transact(reads=list_tail_revision_keys("p"))
+        fields = {"tail_revision": get_tail_revision(result, "p")} | fields
+        await archive.store_blobs(
+            StoreRequest(digests=[digest], source_id=source_id, head_version=0, **fields)
+        )
+        return digest
+
+    await node.submit_rows(1)
+    outdated = {await store_draft(1, "1"), await store_draft(2, "0"), await store_draft(3, "1")}
+    kept = {await store_draft(4, "1", tail_revision=None)}  # from release 0.6.0
+    await node.submit_rows(2)
+    kept |= {await store_draft(3, "2"), await store_draft(5, "0")}
+    outdated -= kept
+    fetch_blobs = archive.fetcher.fetch_blobs
+
+    async def fetch_if_freed(*arguments):
+        if outdated & set(node.blobs.list_digests()):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        await fetch_blobs(*arguments)
+
+    archive.fetcher.fetch_blobs = fetch_if_freed
+    with pytest.raises(UnavailableError) if is_prefetch else contextlib.nullcontext():
+        kept.add(await store_draft(6, "1", nodes[1].blobs, is_prefetch=is_prefetch))
+    assert kept <= set(node.blobs.list_digests())
+    assert outdated.isdisjoint(node.blobs.list_digests()) != is_prefetch

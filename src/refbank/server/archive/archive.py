@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import errno
 import functools
 import logging
 import math
@@ -53,7 +54,14 @@ from refbank.server.cluster.coordinator import Coordinator
 from refbank.server.cluster.part_types import skip_lost_versions
 from refbank.server.concurrency import Signal
 from refbank.server.ledger.held_uploads import list_held_blobs
-from refbank.server.ledger.tail import Entry, Tail, get_contribution_id, select_records
+from refbank.server.ledger.tail import (
+    Entry,
+    Tail,
+    get_contribution_id,
+    get_tail_revision,
+    list_tail_revision_keys,
+    select_records,
+)
 from refbank.storage.blobs import MissingBlobError
 from refbank.storage.packs import Digests, decode_digests
 from refbank.system.files import sync_file
@@ -203,6 +211,28 @@ class Archive:
         if request.entries:
             self.notify_append()
         await self.collector.protect_blobs(request.digests, request.head_version)
+        if not request.is_prefetch:
+            is_own = request.source_id == self._peers.member.node_id
+            await self.collector.record_confirmation(
+                request.digests, request.tail_revision, is_own=is_own
+            )
+        try:
+            await self._write_request(request, content, is_small)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            if request.is_prefetch:  # A failed write would keep this node from merging.
+                raise UnavailableError(f"no space for a prefetched base: {error}") from error
+            if request.tail_revision is None:
+                raise
+            await self.collect_garbage(deletes_drafts=True)
+            await self._write_request(request, content, is_small)
+        if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
+            raise UnavailableError("the node is still catching up")
+
+    async def _write_request(
+        self, request: StoreRequest, content: bytes | None, is_small: bool
+    ) -> None:
         await self.assemble_segments(request.segments, request.leaves, request.source_id)
         write = DiskWrite(request.digests, request.entries, content)
         write_to_disk = functools.partial(self.batches.write_to_disk, self.store.blobs, write)
@@ -222,10 +252,6 @@ class Archive:
             sizes = map(self.store.blobs.measure_loose_blob, request.segments)
             byte_count = await asyncio.to_thread(sum, filter(None, sizes))
             self.space.record_draft(self.name, request.head_version, byte_count)
-        if request.source_id != self._peers.member.node_id and not request.is_prefetch:
-            self.collector.record_confirmation(request.digests)
-        if not self.is_in_group or not self._peers.list_admitted([self._peers.member]):
-            raise UnavailableError("the node is still catching up")
 
     async def write_new_blob(
         self, chunks: Sequence[bytes | memoryview], row_count: int = 0, *, is_repeated: bool = False
@@ -276,10 +302,11 @@ class Archive:
         wait_for_all: bool,
         segments: Sequence[str] = (),
         leaves: Sequence[Leaf] = (),
+        tail_revision: int | None = None,
     ) -> list[str]:
         """Send local blobs to the whole storage group; return once a majority has them.
 
-        `segments` and `leaves` are as in StoreRequest.
+        The last three arguments are as in StoreRequest.
 
         Return that majority's DISK_RESETS keys. An acknowledgement or a commit must require the
         revisions that these keys had before this call, because a node that loses its disk
@@ -291,6 +318,7 @@ class Archive:
             head_version=head_version,
             segments=list(segments),
             leaves=list(leaves),
+            tail_revision=tail_revision,
         )
         return await self._store_on_majority(
             request, None, wait_for_all=wait_for_all, is_small=False
@@ -622,8 +650,8 @@ class Archive:
                 _FULL_REPAIR_INTERVAL_SECONDS, delay_seconds, copy_count / _FULL_REPAIRS_PER_SECOND
             )
 
-    async def collect_garbage(self, *, after_failed_merge: bool = False) -> None:
-        """With `after_failed_merge`, also delete this node's drafts of the next version."""
+    async def collect_garbage(self, *, deletes_drafts: bool = False) -> None:
+        """With `deletes_drafts`, also delete the next version's drafts that no commit can count."""
         digests = await self.collector.list_loose_blobs()
         if self.compaction.is_being_written or self.is_layout_being_written:
             return
@@ -658,8 +686,10 @@ class Archive:
         # During a restore, no version references the whole history. The rest has the next turn.
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
-        if after_failed_merge:
-            await self.collector.delete_draft_blobs(unreferenced)
+        if deletes_drafts:
+            result = await self.coordinator.transact(reads=list_tail_revision_keys(self.name))
+            revision = get_tail_revision(result, self.name)
+            await self.collector.delete_draft_blobs(unreferenced, revision)
 
     async def confirm_missing_blobs(
         self, members: list[Member], digests: list[str], *, include_unreadable: bool = True

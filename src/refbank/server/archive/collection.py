@@ -5,12 +5,14 @@ transaction succeeds, the next version after H references the blob. So once a no
 version above H, a blob that nothing references is garbage. Queries read from memory.
 
 A merge that fails for space brings no such version, so its recomputable blobs are deleted at once.
+So are those of other mergers' drafts, if the tail has changed since: their commits would fail.
 """
 
 from __future__ import annotations
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Iterable
 
@@ -33,7 +35,9 @@ class GarbageCollector:
         self._blobs = blobs
         self._lock = asyncio.Lock()
         self._head_versions: dict[str, int] = {}  # the highest H of any write of each blob
-        self._confirmed: set[str] = set()  # those that another node counts on
+        # By blob: the highest tail revision at which another node or this one counts on it.
+        self._confirmed: dict[str, float] = {}
+        self._own_confirmed: dict[str, float] = {}
         self._startup_version: int | None = None  # bounds H for writes before this process
         self._due_at = self._listing_seconds = 0.0
         self.is_suspended: Callable[[], bool] = lambda: False
@@ -60,9 +64,22 @@ class GarbageCollector:
             for digest in digests:
                 self._head_versions[digest] = max(head_version, self._head_versions.get(digest, 0))
 
-    def record_confirmation(self, digests: Iterable[str]) -> None:
-        """Another node counts this one's copies of the protected `digests`."""
-        self._confirmed.update(digest for digest in digests if digest in self._head_versions)
+    async def record_confirmation(
+        self, digests: Iterable[str], tail_revision: int | None, *, is_own: bool
+    ) -> None:
+        """A writer may count this node's copies of the protected `digests`. Call it before their
+        presence is checked. `tail_revision` is as in StoreRequest."""
+        if is_own and tail_revision is None:
+            return
+        revision = math.inf if tail_revision is None else tail_revision
+        async with self._lock:
+            revisions = self._own_confirmed if is_own else self._confirmed
+            for digest in filter(self._head_versions.__contains__, digests):
+                revisions[digest] = max(revision, revisions.get(digest, 0))
+
+    def forget_own_draft(self) -> None:
+        """This node's merge has ended without a commit."""
+        self._own_confirmed = {}
 
     def _delete_draft_blob(self, digest: str) -> None:
         with contextlib.suppress(RefbankError):  # It is absent, or no segment.
@@ -70,11 +87,12 @@ class GarbageCollector:
             if kind in _DRAFT_KINDS:
                 self._blobs.delete(digest)
 
-    async def delete_draft_blobs(self, unreferenced: set[str]) -> None:
-        """This node runs no merge of the part type. Another merger's stored draft stays."""
+    async def delete_draft_blobs(self, unreferenced: set[str], tail_revision: int) -> None:
+        """A stored draft stays if it can still commit. `tail_revision` is from a quorum."""
         for digest in unreferenced if not self.is_suspended() else ():
             async with self._lock:
-                if digest not in self._confirmed:
+                revision = max(self._confirmed.get(digest, -1), self._own_confirmed.get(digest, -1))
+                if revision < tail_revision:
                     await asyncio.to_thread(self._delete_draft_blob, digest)
 
     async def delete_unreferenced(
@@ -97,6 +115,8 @@ class GarbageCollector:
                 for digest, version in self._head_versions.items()
                 if version >= indexed_version or self._startup_version >= indexed_version
             }
-            self._confirmed &= self._head_versions.keys()
+            for revisions in self._confirmed, self._own_confirmed:
+                for digest in revisions.keys() - self._head_versions.keys():
+                    del revisions[digest]
         interval_seconds = max(_MIN_INTERVAL_SECONDS, _IDLE_RATIO * self._listing_seconds)
         self._due_at = time.monotonic() + interval_seconds

@@ -50,6 +50,7 @@ class StoreRequest(msgspec.Struct, frozen=True, kw_only=True):
     segments: list[str] = []
     leaves: list[Leaf] = []
     is_prefetch: bool = False  # No majority counts this copy.
+    tail_revision: int | None = None  # for a draft, which cannot commit once that has risen
 
 
 class BatchedRequest(msgspec.Struct, frozen=True):

@@ -13,7 +13,7 @@ from refbank.protocol.ledger import Contribution, Removal, Retraction, Withdrawa
 from refbank.protocol.records import LedgerRecord
 from refbank.protocol.removals import StoredRemoval, unite_removals
 from refbank.server.cluster import keys
-from refbank.storage.metadata import Record
+from refbank.storage.metadata import Record, TransactionResult
 
 T = TypeVar("T")
 Entry = Contribution | StoredRemoval | LedgerRecord
@@ -156,3 +156,12 @@ class Tail:
             _exclude_items(self.removals, earlier.removals),
             records=_exclude_items(self.records, earlier.records),
         )
+
+
+def list_tail_revision_keys(part_type: str) -> list[str]:
+    """Each append rewrites one of them, and a commit is conditional on both."""
+    return [keys.PENDING + part_type, keys.format_removal_revision_key(part_type)]
+
+
+def get_tail_revision(result: TransactionResult, part_type: str) -> int:
+    return max(map(result.get_revision, list_tail_revision_keys(part_type)))

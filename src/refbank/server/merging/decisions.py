@@ -17,6 +17,7 @@ from refbank.server.admission.backlog_limits import MAX_IMPORT_SECONDS, MAX_RECE
 from refbank.server.cluster import keys
 from refbank.server.cluster.catalog import Head, decode_channel_state
 from refbank.server.ledger.side_tables import uses_side_tables
+from refbank.server.ledger.tail import list_tail_revision_keys
 from refbank.storage.metadata import Record, TransactionResult
 
 LEASE_SECONDS = 7.0
@@ -371,7 +372,7 @@ def create_commit_transaction(
     The commit ends every other merge of the version, and unlocks the tail.
     """
     head_key, pending_key = keys.HEADS + part_type, keys.PENDING + part_type
-    checked_keys = [head_key, pending_key, keys.format_removal_revision_key(part_type), *reset_keys]
+    checked_keys = [head_key, *list_tail_revision_keys(part_type), *reset_keys]
     puts = {head_key: msgspec.json.encode(head)}
     if not snapshot.get_revision(head_key):  # The part type's record has the version's number.
         checked_keys += [keys.PART_TYPES + part_type, keys.CHANNELS + part_type]

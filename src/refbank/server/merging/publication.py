@@ -23,7 +23,7 @@ from refbank.server.cluster.catalog import Head, decode_first_version, decode_he
 from refbank.server.concurrency import start_background_task
 from refbank.server.ingest.rollbacks import refuse_after_rollback
 from refbank.server.ledger.snapshot import LedgerSnapshot, list_ledger_keys
-from refbank.server.ledger.tail import Tail, decode_priorities
+from refbank.server.ledger.tail import Tail, decode_priorities, get_tail_revision
 from refbank.server.merging import decisions
 from refbank.server.merging.backlog_view import POLL_SECONDS, BacklogView, compute_work_batch_end
 from refbank.server.merging.drafts import DraftBuilder, MergeServices
@@ -205,7 +205,7 @@ class Publication:
                 trigger_failpoint("publish-after-merge")
                 unmerged = await self._read_unmerged()
                 if decisions.should_distribute(draft.row_count, unmerged.row_count):
-                    reset_keys = await self._distribute_draft(draft)
+                    reset_keys = await self._distribute_draft(draft, snapshot)
                     if await self._commit_draft(draft, snapshot, reset_keys):
                         if is_locked:
                             self._record_locked_round(self._builder.merged.row_count - merged_count)
@@ -295,7 +295,7 @@ class Publication:
 
     # The commit
 
-    async def _distribute_draft(self, draft: Manifest) -> list[str]:
+    async def _distribute_draft(self, draft: Manifest, snapshot: TransactionResult) -> list[str]:
         """Return the result of `Archive.replicate_blobs`."""
         builder, tracker, blobs = self._builder, self.tracker, self._archive.store.blobs
         self._replicated_digests.update(
@@ -321,6 +321,7 @@ class Publication:
                 wait_for_all=True,
                 segments=segments,
                 leaves=builder.list_leaves() if segments else (),
+                tail_revision=get_tail_revision(snapshot, self._name),
             )
             self._replicated_digests |= new_digests
             tracker.log_step("replicated a draft")

@@ -327,8 +327,9 @@ class MergeScheduler:
 
     async def _delete_drafts(self, archive: Archive) -> None:
         """The next attempt writes its blobs again, and they would not fit beside these."""
+        archive.collector.forget_own_draft()
         with contextlib.suppress(RefbankError, OSError):
-            await self._disk.watch_request(archive.collect_garbage(after_failed_merge=True))
+            await self._disk.watch_request(archive.collect_garbage(deletes_drafts=True))
 
 
 def _record_failure(work: PendingWork) -> None:

@@ -1,0 +1,19 @@
+# Dead mergers' drafts stopped publishing for good
+
+**Found by** an independent tester of distribution, in two of two runs.
+
+**Symptom.** Uploads had filled the disks. A merger was killed after its replication, the tail changed, and the same happened
+to the next merger. The third draft then never fitted, with all nodes up.
+
+**Cause.** A node kept each draft that it had confirmed to another merger until the next version, and the account has room
+for only one spare draft. Nothing told it that such a draft could no longer commit.
+
+**Fix.** A draft's store request has the tail's revision on which its commit is conditional. A node that lacks the space for a
+draft, or whose own merge has failed, reads that revision from a quorum, and deletes the recomputable blobs that only older
+drafts count on. It then repeats the write. A confirmation is now recorded before the blobs' presence is checked, also for the
+node's own draft, so that no deletion falls between the two. Deleting by the lease would be wrong: a merger that has lost it
+can still commit.
+
+**Cost.** A live merger's next round may send such blobs again. The drafts of a merger of 0.6.0 have no revision, and stay.
+
+**Test.** `test_a_full_node_deletes_only_the_drafts_that_cannot_commit`, in `tests/server/test_disk_account.py`.

@@ -114,14 +114,14 @@ class BodyAdmission:
         self._ticket, self._credit_expires_at = ticket, -math.inf
         ticket.send_keepalive = self.send_keepalive
         with self._grants as queue:
-            queue.revoke_credit(self)
+            queue.credits.revoke_credit(self)
             return queue.request_grant(ticket, may_wait=may_wait, now=time.monotonic())
 
     def start_body(self, byte_count: int, *, is_background: bool) -> None:
         """Raise OverloadedError if it has neither a grant nor a credit, and the link is full."""
         if self._ticket is not None and byte_count <= self._ticket.byte_count:
             with self._grants as queue:
-                queue.record_first_bytes(self._ticket, time.monotonic())
+                queue.lanes.record_first_bytes(self._ticket, time.monotonic())
             return
         self.finish_body(is_complete=False)
         expires_at, self._credit_expires_at = self._credit_expires_at, -math.inf
@@ -133,7 +133,7 @@ class BodyAdmission:
             send_keepalive=self.send_keepalive,
         )
         with self._grants as queue:
-            queue.revoke_credit(self)
+            queue.credits.revoke_credit(self)
             now = time.monotonic()
             is_in_time = now < expires_at + _CREDIT_GRACE_SECONDS
             has_credit = is_in_time and byte_count <= self._credit_bytes
@@ -153,7 +153,7 @@ class BodyAdmission:
     def close(self) -> None:
         self.finish_body(is_complete=False)
         with self._grants as queue:
-            queue.revoke_credit(self)
+            queue.credits.revoke_credit(self)
 
 
 async def _wait_for_grant(admission: BodyAdmission, ticket: Ticket) -> None:
@@ -182,6 +182,8 @@ async def read_admitted_body(
     if byte_count <= MAX_UNANNOUNCED_BYTES:
         return await read_body(request, MAX_SCORE_BYTES)
     sender, content = find_sender(scoring.grants, request), request.content
+    if extension.timeout_seconds is not None:
+        sender.timeout_seconds = extension.timeout_seconds
     connection = request.transport and request.transport.get_extra_info("socket")
     admission = BodyAdmission(scoring.grants, sender, connection, lambda: content.total_bytes)
     is_complete = False

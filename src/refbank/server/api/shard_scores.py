@@ -225,6 +225,8 @@ class _Session(FrameConnection):
         if request is None:
             self._answer_probe(extension, options)
             return
+        if extension.timeout_seconds is not None:
+            self._admission.sender.timeout_seconds = extension.timeout_seconds
         if extension.caller is not None:
             self.reservation.transfer_bytes(extension.caller.credential_id)
         coordinator, name = self._node.coordinator, request.part_type
@@ -266,6 +268,10 @@ class _Session(FrameConnection):
         is_live = options.priority == "live"
         self.max_live_bytes = math.inf if is_live else MAX_LIVE_PATCH_COUNT * patch_bytes
         if self._uses_grants and request.patch_count and not frame.body:
+            if request.patch_count * 4 * part_type.dimension > MAX_FRAME_BODY_BYTES:
+                raise InvalidInputError(
+                    f"patch_count={request.patch_count} exceeds {MAX_FRAME_BODY_BYTES} bytes"
+                )
             self._node.scoring.select_version(part_type.name, shards, request.query)
             self._request_grant(patch_bytes * request.patch_count, part_count, options)
             return
@@ -289,9 +295,7 @@ class _Session(FrameConnection):
 
     def _request_grant(self, byte_count: int, part_count: float, options: CallOptions) -> None:
         assert options.caller is not None
-        ticket = self._admission.create_ticket(
-            self._part_type_name, options, min(byte_count, MAX_FRAME_BODY_BYTES)
-        )
+        ticket = self._admission.create_ticket(self._part_type_name, options, byte_count)
         ticket.deliver_decision = functools.partial(self.dispatcher.call_soon, self._send_decision)
         self._pending = _Announcement(ticket, part_count, options)
         try:

@@ -18,12 +18,14 @@ _RATE_SECONDS, _LONG_RATE_SECONDS, _SAMPLE_SECONDS = 0.25, 1.5, 0.02
 _TRIAL_SECONDS, _TRIAL_ROUND_TRIP_COUNT = 0.15, 4
 _FIRST_GROWTH, _REPEATED_GROWTH = 1.5, 2.0  # of the window in a trial; the second after a success
 _MAX_BASE_SECONDS = 0.5  # Bytes in transit beyond the window and this time enlarge no trial.
+_MIN_RESTORING_GAIN = 1.08
 _MIN_GAIN = 1.2  # of the rate in a successful trial, and of the transfers in a conclusive one
 # After a failed trial. The second applies once the rate has fallen below a share of that trial's.
 _BACKOFF_SECONDS, _MIN_BACKOFF_SECONDS, _FULL_RATE_SHARE = 2.0, 0.3, 0.85
 _SATURATION_SECONDS = 5.0  # after a failed trial
 _SHRINK_SECONDS = 0.5  # between two halvings of the learned window after late bodies
-_HALF_LIFE_SECONDS = 1.5  # of the window that trials have added, while the link is full
+# The learned window decays while the link keeps this share of its rate, down to this time's bytes.
+_HALF_LIFE_SECONDS, _SHRINKING_RATE_SHARE, _KEPT_SECONDS = 1.5, 0.95, 0.35
 
 
 class Totals(NamedTuple):
@@ -72,8 +74,11 @@ class RateMeter:
     def get_rate(self) -> float:
         return self.get_means()[0]
 
+    def get_long_means(self) -> tuple[float, float]:
+        return self.totals.compute_means(self._long_samples[0])
+
     def get_long_rate(self) -> float:
-        return self.totals.compute_means(self._long_samples[0])[0]
+        return self.get_long_means()[0]
 
 
 class _Trial(NamedTuple):
@@ -178,14 +183,15 @@ class LinkWindow:
             if next_bytes and blocking_bytes > 2 * window_bytes + next_bytes:
                 blocking_bytes = 0  # Far more than a trial would admit is already in transit.
                 self._failed_at = max(self._failed_at, now - _BACKOFF_SECONDS)
-            # Noise must not end a known saturation.
-            trial_seconds, reference_rate = (
-                2 * trial_seconds,
-                max(reference_rate, meter.get_long_rate()),
-            )
+            # Noise must not end a known saturation. A dip is none if it has fewer transfers.
+            count_share = min(transfer_count / max(self.meter.get_long_means()[1], 1.0), 1.0)
+            reference_rate = max(reference_rate, count_share * meter.get_long_rate())
+            trial_seconds *= 2
             if reference_rate >= _FULL_RATE_SHARE * self._failed_rate:
                 backoff_seconds, min_gain = _BACKOFF_SECONDS, (_MIN_GAIN - 1) * reference_rate
-                if self._learned_bytes > rate * (self._target_seconds + TARGET_SECONDS):
+                is_needed = meter.get_rate() < _SHRINKING_RATE_SHARE * self._failed_rate
+                kept_seconds = max(self._target_seconds + TARGET_SECONDS, _KEPT_SECONDS)
+                if self._learned_bytes > reference_rate * kept_seconds and not is_needed:
                     self._learned_bytes *= 0.5 ** (seconds / _HALF_LIFE_SECONDS)
         if blocking_bytes and rate and now > self._failed_at + backoff_seconds:
             base_bytes = max(window_bytes, min(blocking_bytes, rate * _MAX_BASE_SECONDS))
@@ -209,16 +215,20 @@ class LinkWindow:
         rate, transfer_count = self.meter.totals.compute_means(trial.totals)
         reference_rate = trial.reference_meter.totals.compute_means(trial.reference_totals)[0]
         count_ratio = transfer_count / max(trial.transfer_count, 1.0)
-        min_gain = max(trial.rate * (max(_MIN_GAIN, math.sqrt(count_ratio)) - 1), trial.min_gain)
+        known_rate = self._failed_rate if self.is_saturated(now) else 0.0
+        # Below a rate that the link has carried, a mistake does little harm.
+        min_ratio = _MIN_RESTORING_GAIN if reference_rate < known_rate else _MIN_GAIN
+        min_gain = max(trial.rate * (max(min_ratio, math.sqrt(count_ratio)) - 1), trial.min_gain)
         if min(rate - trial.rate, reference_rate - trial.reference_rate) > min_gain:
             self._learned_bytes = trial.window_bytes
-            known_rate = self._failed_rate if self.is_saturated(now) else 0.0
             if not _FULL_RATE_SHARE * known_rate < reference_rate < _MIN_GAIN * known_rate:
                 self._failed_at = -math.inf
                 return rate, transfer_count
             self._failed_at = now  # It has only restored the rate.
         elif count_ratio > _MIN_GAIN or is_blocking:
             self._failed_at, self._failed_rate = now, (trial.reference_rate + reference_rate) / 2
+            if count_ratio <= _MIN_GAIN or rate > _MIN_RESTORING_GAIN * trial.rate:
+                self._failed_rate = max(self._failed_rate, known_rate)  # It shows no lower limit.
             if trial.reference_meter is self._link_meter:
                 self.saturated_rate = self._failed_rate
         return None

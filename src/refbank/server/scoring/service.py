@@ -130,7 +130,7 @@ class ScoringService:
     def get_link_bytes_per_second(self) -> float | None:
         """Return the rate of parts when they last saturated the link, or None if it is unknown."""
         with self.grants as queue:
-            return queue.get_link_rate()
+            return queue.lanes.get_link_rate()
 
     def record_attempt(
         self, name: str, part_count: float, byte_count: int, options: CallOptions, is_admitted: bool

@@ -11,7 +11,8 @@ from refbank.errors import OverloadedError
 
 _MIN_PROGRESS_BYTES = 2**12
 _MIN_POLLED_SECONDS = 0.04  # Each poll releases the GIL, and a fast link needs none.
-_LATE_SHARE = 0.8  # of the time from a grant to the deadline
+_DEFAULT_TIMEOUT_SECONDS = 30.0
+_LATE_SHARE = 0.7  # of the time from its announcement to its deadline
 _ABANDONED_SECONDS = 1.5  # A hedge ends a transfer earlier.
 
 
@@ -22,6 +23,7 @@ class Sender:
     round_trip_seconds: float = math.inf  # the least one seen
     rate: float = math.inf  # of its last body, in bytes per second
     is_slow: bool = False  # Its last body stalled, or a far faster one overtook it.
+    timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS  # of its last request that named one
     keepalive_at: float = 0.0  # of the next one
     credit_count: int = 0
     waiting_count: int = 0  # of its tickets
@@ -44,6 +46,7 @@ class Ticket:
     send_keepalive: Callable[[], None] | None = None  # Any thread may call it.
     # Set by the GrantQueue.
     tick_count: int = 0
+    queued_at: float = math.inf
     expires_at: float = math.inf  # of its wait
     started_at: float = math.inf
     received_bytes: int = 0
@@ -53,6 +56,10 @@ class Ticket:
     progressed_bytes: int = 0  # `received_bytes` at that time
     is_stalled: bool = False
     overtaking_rate: float = 0.0  # of the fastest body that began and ended during this one
+
+    def get_timeout(self, now: float) -> float:
+        """Return its remaining seconds, but at most the default."""
+        return min(self.deadline - now, _DEFAULT_TIMEOUT_SECONDS)
 
     def poll_progress(self, now: float) -> int:
         """Return the bytes that have arrived since the last call."""
@@ -72,9 +79,9 @@ class Ticket:
 
     def is_late(self, now: float) -> bool:
         """Return whether its transfer, which has ended, took most of its time or was given up."""
-        seconds = now - self.started_at
+        seconds, announced_at = now - self.started_at, min(self.queued_at, self.started_at)
         is_abandoned = self.received_bytes < self.byte_count and seconds > _ABANDONED_SECONDS
-        is_late = is_abandoned or seconds > _LATE_SHARE * (self.deadline - self.started_at)
+        is_late = is_abandoned or seconds > _LATE_SHARE * (self.deadline - announced_at)
         return is_late and not self.is_stalled
 
 

@@ -60,7 +60,7 @@ class OverloadedError(UnavailableError):
     ) -> None:
         super().__init__(*arguments)
         self.is_costly = is_costly  # Refusals take a large share of the node's time.
-        self.was_announced = was_announced  # The node refused the request before its body was sent.
+        self.was_announced = was_announced  # The node's link is full, so it stops bodies itself.
         self.retry_seconds = retry_seconds  # An earlier retry would only add to the overload.
         self.is_shedding = is_shedding  # The node refuses so many live parts that no retry helps.
 

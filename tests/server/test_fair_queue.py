@@ -171,15 +171,22 @@ def test_usual_cost_follows_when_all_parts_become_slow():
     assert not node.submit_job(flows[0]).is_delayed
 
 
-@pytest.mark.parametrize(("credential_count", "has_room"), [(60, False), (1, True)])
-def test_grants_wait_only_for_the_backlog_of_ordinary_stations(credential_count, has_room):
+@pytest.mark.parametrize(("credential_count", "is_shedding"), [(60, True), (1, False)])
+def test_node_sheds_only_while_it_refuses_ordinary_stations(credential_count, is_shedding):
     node = SimulatedNode(2)
     flows = [(f"s{index % credential_count}", "live", "door") for index in range(60)]
     node.run(4.0, (0.1, HEALTHY), *((0.1 + 0.002 * i, flow, 0.02) for i, flow in enumerate(flows)))
-    assert node.queue.has_room(0, 0) == has_room
-    node.queue.check_account(HEALTHY[:2], node.now)
+    reply = node.queue.answer_probe(HEALTHY[:2], node.now)
+    assert reply.is_shedding == reply.is_full == is_shedding
     node.run(8.0, *((1.0 + 0.02 * i, flow, 0.02) for i, flow in enumerate(flows)))
-    assert node.queue.has_room(0, 0) and not node.queue.has_room(100, 100)
+    assert not node.queue.answer_probe(HEALTHY[:2], node.now).is_shedding
+
+
+def test_announced_parts_wait_only_for_a_long_backlog():
+    node = SimulatedNode(2)
+    node.run(2.0, (0.1, HEALTHY))
+    assert node.queue.has_room(0, 0) and not node.queue.has_room(1000, 1000)
+    node.queue.check_account(HEALTHY[:2], node.now)
 
 
 def test_requests_that_wait_in_their_sockets_count_as_backlog():

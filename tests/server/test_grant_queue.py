@@ -95,7 +95,6 @@ class SimulatedLink:
                 self.queue.finish_ticket(ticket, is_complete=is_complete, now=self.now)
                 if is_complete:
                     body.flow.latencies.append(self.now - body.created_at)
-                    self.queue.record_search(False, self.now)
                     sender = ticket.sender
                     seconds = self.queue.issue_credit(sender, sender, ticket.byte_count, self.now)
                     self.credit_ends[sender] = self.now + seconds
@@ -173,6 +172,29 @@ def test_dead_or_slow_senders_cost_the_others_no_part(sender_rate, sender_count)
     assert flow.outcomes["scored"] > 100 and count_losses(flow) == 0
 
 
+def test_sender_is_served_again_after_a_pause_beside_slow_senders():
+    link, flow = SimulatedLink(1500), Flow(4, 1, timeout_seconds=0.5)
+    slow_flow = Flow(2, 4, PART_BYTES / 4, timeout_seconds=10)
+    for sender_rate, seconds in (math.inf, 10), (0, 1), (math.inf, 1), (math.inf, 15):
+        flow.sender_rate, flow.outcomes = sender_rate, Counter()
+        link.run_flows(seconds, flow, slow_flow)
+    assert flow.outcomes["scored"] > 40 and count_losses(flow) == 0
+
+
+def test_several_quiet_part_types_lose_no_part_beside_a_flood():
+    link, flows = SimulatedLink(15), [Flow(1.2, 1, part_type=name) for name in "abcd"]
+    link.run_flows(30, *flows, Flow(45))
+    assert sum(map(count_losses, flows)) == 0
+
+
+def test_only_new_connections_lack_credits_while_the_workers_are_the_limit():
+    link = SimulatedLink(150)
+    link.has_search_room = False
+    link.run_flows(3, Flow(500, 10_000))
+    assert link.queue.issue_credit(1, Sender(0.0), PART_BYTES, link.now) > 0
+    assert link.queue.issue_credit(2, Sender(0.0), PART_BYTES, link.now, is_new=True) == 0
+
+
 def test_slow_senders_fill_a_fast_link_together():
     link, flow = SimulatedLink(150), Flow(60, 2000, PART_BYTES, timeout_seconds=5)
     link.run_flows(20, flow)
@@ -204,7 +226,7 @@ def test_burst_that_fits_its_timeout_is_not_refused(sender_count):
 
 
 def test_parts_wait_for_the_workers_and_are_refused_before_their_timeout():
-    link, flow = SimulatedLink(150), Flow(50)
+    link, flow = SimulatedLink(150), Flow(50, 10_000)  # They have no credits.
     link.run_flows(2, flow)
     for seconds, expects_refusal in (0.3, False), (3, True):
         link.has_search_room = False

@@ -326,7 +326,9 @@ class NodeHealth:
             return 0.0
         if reply.is_full:
             raise OverloadedError(
-                f"the scoring queue of {url} is full", is_shedding=reply.is_shedding
+                f"the scoring queue of {url} is full",
+                is_shedding=reply.is_shedding,
+                is_costly=reply.is_costly,
             )
         return reply.backlog_seconds
 

@@ -105,7 +105,7 @@ class ShardReply(ReplyPermissions, frozen=True, kw_only=True, omit_defaults=True
     error: ErrorResponse | None = None
     is_shedding: bool = False  # see OverloadedError, like the next two
     was_announced: bool = False
-    is_costly: bool = False
+    is_costly: bool = True
     replica_count: int = 0  # in the node's route, if the part type has recently had refusals
 
 
@@ -126,6 +126,7 @@ class ProbeReply(ReplyPermissions, frozen=True, kw_only=True, omit_defaults=True
     backlog_seconds: float  # of running and queued searches, for each scoring thread
     is_full: bool
     is_shedding: bool = False
+    is_costly: bool = True
 
 
 @dataclass(frozen=True)

@@ -181,7 +181,11 @@ class Replicas:
                 elif isinstance(outcome, OverloadedError):
                     full_count += 1
                     if full_count == len(urls):
-                        raise OverloadedError(str(outcome), is_shedding=outcome.is_shedding)
+                        raise OverloadedError(
+                            str(outcome),
+                            is_shedding=outcome.is_shedding,
+                            is_costly=outcome.is_costly,
+                        )
         return min(backlogs.items(), key=lambda item: item[1]) if backlogs else (None, 0.0)
 
     def _is_ready(self, url: str) -> bool:

@@ -8,22 +8,27 @@ from __future__ import annotations
 
 import math
 import random
+from typing import NamedTuple
 
 from refbank.protocol.call_options import MAX_OFFERED_COUNT
 
 _DECAY_SECONDS = 1.0
-_MAX_DROP_SECONDS = 0.75  # after a refusal
-# The allowed refusals: some for each answer, so that the nodes always have a next part, and a few
-# more, so that a station drops nothing and notices at once that the overload has ended.
-_REFUSALS_PER_ANSWER, _FREE_REFUSAL_COUNT = 2.0, 3.0
-_COSTLY_SHARE = 0.15  # of those, while refusals are costly
+
+
+class _Limits(NamedTuple):
+    refusals_per_answer: float  # are allowed, so that the nodes always have a next part
+    free_refusal_count: float  # With some, a station drops nothing, so none after the overload.
+    drop_seconds: float  # after a refusal
+
+
+_CHEAP_LIMITS, _COSTLY_LIMITS = _Limits(2.0, 3.0, 0.75), _Limits(0.3, 0.0, 1.5)
 
 
 class Throttle:
     def __init__(self) -> None:
         self._answer_count = self._refusal_count = 0.0  # The second includes the dropped parts.
         self._updated_at = self._refused_at = -math.inf
-        self._dropped_count, self._allowed_share = 0, 1.0
+        self._dropped_count, self._limits = 0, _CHEAP_LIMITS
 
     def _decay_counts(self, now: float) -> None:
         factor, self._updated_at = math.exp(min(self._updated_at - now, 0) / _DECAY_SECONDS), now
@@ -33,10 +38,10 @@ class Throttle:
     def offer_part(self, now: float) -> int:
         """Return 0 to drop the part. Otherwise return it and the parts dropped since the last."""
         self._decay_counts(now)
-        allowed_count = _REFUSALS_PER_ANSWER * self._answer_count + _FREE_REFUSAL_COUNT
-        excess_count = self._refusal_count - allowed_count * self._allowed_share
-        total_count = self._refusal_count + self._answer_count + 1
-        is_recent = now < self._refused_at + _MAX_DROP_SECONDS
+        per_answer_count, free_count, drop_seconds = self._limits
+        excess_count = self._refusal_count - per_answer_count * self._answer_count - free_count
+        total_count = self._refusal_count + self._answer_count + 0.3
+        is_recent = now < self._refused_at + drop_seconds
         if is_recent and excess_count > 0 and random.random() < excess_count / total_count:
             self._refusal_count += 1
             self._dropped_count += 1
@@ -49,6 +54,6 @@ class Throttle:
         self._answer_count += 1
 
     def record_refusal(self, now: float, *, is_costly: bool = False) -> None:
-        self._allowed_share, self._refused_at = _COSTLY_SHARE if is_costly else 1.0, now
+        self._limits, self._refused_at = _COSTLY_LIMITS if is_costly else _CHEAP_LIMITS, now
         self._decay_counts(now)
         self._refusal_count += 1

@@ -27,6 +27,7 @@ from refbank.system.sockets import count_unordered_bytes
 _INITIAL_BODY_BYTES = 2**20  # assumed for a connection until it has sent a live part
 _CREDIT_RENEWAL_SECONDS = 1.0  # before its end
 _CREDIT_GRACE_SECONDS = 2.0  # after its end, since the caller counts from the reply's arrival
+_TURN_SECONDS = 0.5  # from `reserve_turn` to the body
 _RESET_DELAY_SECONDS = 0.05
 
 
@@ -55,7 +56,7 @@ class BodyAdmission:
         """`count_ordered_bytes` is for the current body. Any thread may call it."""
         self._grants, self.sender = grants, sender
         self._connection, self._count_ordered_bytes = connection, count_ordered_bytes
-        self._unordered_bytes = 0
+        self._unordered_bytes, self._is_new, self._reserved_at = 0, True, -math.inf
         self.send_keepalive: Callable[[], None] | None = None  # as in Ticket
         self._ticket: Ticket | None = None
         self._max_live_bytes, self._credit_bytes, self._credit_expires_at = 0, 0, -math.inf
@@ -77,7 +78,8 @@ class BodyAdmission:
             return None
         byte_count = self._max_live_bytes or _INITIAL_BODY_BYTES
         with self._grants as queue:
-            seconds = queue.issue_credit(self, self.sender, byte_count, now := time.monotonic())
+            now = time.monotonic()
+            seconds = queue.issue_credit(self, self.sender, byte_count, now, is_new=self._is_new)
         if not seconds:
             return None
         self._credit_bytes, self._credit_expires_at = byte_count, now + seconds
@@ -85,7 +87,11 @@ class BodyAdmission:
 
     def is_contended(self) -> bool:
         with self._grants as queue:
-            return queue.is_contended(self.sender, time.monotonic())
+            return queue.lanes.select_lane(self.sender).is_contended(time.monotonic())
+
+    def count_refusal(self) -> bool:
+        with self._grants as queue:
+            return queue.count_refusal(time.monotonic())
 
     def create_ticket(self, part_type: str, options: CallOptions, byte_count: int = 0) -> Ticket:
         """Without `byte_count`, it is for a part like this connection's earlier ones."""
@@ -107,7 +113,8 @@ class BodyAdmission:
     def reserve_turn(self, ticket: Ticket) -> None:
         """For a caller that cannot wait: raise OverloadedError unless `ticket` could wait."""
         with self._grants as queue:
-            queue.request_grant(ticket, may_wait=True, now=time.monotonic())
+            queue.request_grant(ticket, may_wait=True, now=(now := time.monotonic()))
+        self._reserved_at = now
 
     def request_grant(self, ticket: Ticket, *, may_wait: bool) -> bool:
         """See `GrantQueue.request_grant`."""
@@ -137,13 +144,16 @@ class BodyAdmission:
             now = time.monotonic()
             is_in_time = now < expires_at + _CREDIT_GRACE_SECONDS
             has_credit = is_in_time and byte_count <= self._credit_bytes
-            queue.start_ungranted_transfer(self._ticket, may_refuse=not has_credit, now=now)
+            has_turn, self._reserved_at = now < self._reserved_at + _TURN_SECONDS, -math.inf
+            may_refuse = not (has_credit or has_turn)
+            queue.start_ungranted_transfer(self._ticket, may_refuse=may_refuse, now=now)
 
     def finish_body(self, *, is_complete: bool) -> float | None:
         """End the open ticket, if any. Return the deadline of a complete body that had a grant."""
         ticket, self._ticket = self._ticket, None
         if ticket is None:
             return None
+        self._is_new = False
         if not ticket.is_background:
             self._max_live_bytes = max(self._max_live_bytes, ticket.byte_count)
         with self._grants as queue:

@@ -187,13 +187,10 @@ class _Session(FrameConnection):
             self._node.coordinator.check_part_type_access(self._credential, name)
         key = (options.caller.credential_id, options.priority)
         reply = self.workers.answer_probe(key, extension)
-        is_full, is_shedding = reply.is_full, False
+        is_full, is_shedding = reply.is_full, reply.is_shedding
         ticket = self._admission.create_ticket(name or "", options)
         try:
-            if self._uses_grants and is_full:  # An ordinary part can still wait for a grant.
-                self.workers.check_account(key)
-                is_full = False
-            elif name and not self._uses_grants:  # Its part follows without a grant.
+            if name and not (self._uses_grants or is_full):  # Its part follows without a grant.
                 self._admission.reserve_turn(ticket)
         except OverloadedError as error:
             is_full, is_shedding = True, error.is_shedding
@@ -202,6 +199,7 @@ class _Session(FrameConnection):
             backlog_seconds=seconds,
             is_full=is_full,
             is_shedding=is_shedding,
+            is_costly=not is_full or self._admission.count_refusal(),
             credit=self.renew_credit(),
         )
         self.send_frame(msgspec.json.encode(reply))
@@ -316,7 +314,7 @@ class _Session(FrameConnection):
         self.stop_request()
         if not pending.options.is_optional:  # Otherwise its part is not refused.
             record_request(SHARD_SCORES_PATH, refusal.http_status, 0.0)
-        self._send_refusal(refusal, was_announced=True)
+        self._send_refusal(refusal)
 
     def _send_outcome(self, job: SearchJob, outcome: ScoreResult | RefbankError) -> None:
         if self._pending is not job:
@@ -361,13 +359,15 @@ class _Session(FrameConnection):
         self._pending = None
         self._send_refusal(error)
 
-    def _send_refusal(self, error: RefbankError, *, was_announced: bool = False) -> None:
+    def _send_refusal(self, error: RefbankError) -> None:
         self._admission.finish_body(is_complete=False)
+        overload = error if isinstance(error, OverloadedError) else None
         reply = ShardReply(
             error=ErrorResponse(code=error.code, message=str(error)),
-            is_shedding=isinstance(error, OverloadedError) and error.is_shedding,
-            was_announced=was_announced,
-            is_costly=isinstance(error, OverloadedError) and error.is_costly,
+            is_shedding=overload is not None and overload.is_shedding,
+            was_announced=overload is not None and overload.was_announced,
+            is_costly=overload is None or self._admission.count_refusal(),
             replica_count=self._node.scoring.replica_counts.get(self._part_type_name, 0),
+            credit=self.renew_credit(),
         )
         self.send_frame(msgspec.json.encode(reply))

@@ -20,7 +20,11 @@ from refbank.protocol.call_options import Extension, Priority
 from refbank.protocol.scores import PATCHES_PER_PART, ProbeReply
 
 MAX_BACKLOG_SECONDS = 0.25  # the expected wait of a job
-_GRANT_BACKLOG_SECONDS = 0.08  # Beyond it, parts wait at their senders. It keeps all workers busy.
+# A node that refuses this share of the ordinary jobs is *shedding*. No queue can absorb its excess,
+# so its probes invite only enough jobs to keep it busy, and none is received in vain.
+_SHEDDING_SHARE, _SHEDDING_BACKLOG_SECONDS = 0.2, 0.09
+_DECISIONS_PER_WORKER = 100  # over which that share is averaged
+_GRANT_BACKLOG_SECONDS = 0.12  # Beyond it, announced parts wait at their senders.
 _MAX_GRANTED_BACKLOG_SECONDS = 1.0  # Granted bodies can arrive together, and late.
 _ANNOUNCEMENT_SECONDS = 0.015  # from a probe until its part has arrived, or went elsewhere
 
@@ -168,6 +172,7 @@ class FairQueue(Generic[J]):
         self.running: list[Batch[J]] = []  # in order of their start
         self._ordinary_count, self._ordinary_seconds = 0, 0.0  # of the waiting jobs
         self.inflow = 0, 0.0  # the requests that are being decrypted, and their longest wait
+        self._refused_share = 0.0
         self._ordinary_job_seconds = PATCHES_PER_PART * _INITIAL_SECONDS_PER_PATCH  # estimated
         self._announcements: dict[Account, _Announcement] = {}
         self._accounts: dict[AccountKey, Account] = {}
@@ -242,12 +247,22 @@ class FairQueue(Generic[J]):
         seconds *= (self._busy_seconds.value + _OVERRUN_SECONDS) / usage / self._worker_count
         return count, seconds + self.inflow[1]
 
-    def _check_backlog(self, account: Account, rank: float, now: float) -> tuple[float, bool]:
+    def _check_backlog(
+        self, account: Account, rank: float, max_seconds: float, now: float
+    ) -> tuple[float, bool]:
         """Return the expected wait of a job of `rank`, and whether that is too long."""
         count, seconds = self._measure_backlog(account, rank > now, rank)
         # Searches of any length may wait until each worker has a next one.
         has_next_jobs = count + self.inflow[0] >= self._worker_count
-        return seconds, seconds > MAX_BACKLOG_SECONDS and has_next_jobs
+        return seconds, seconds > max_seconds and has_next_jobs
+
+    @property
+    def _is_shedding(self) -> bool:
+        return self._refused_share > _SHEDDING_SHARE
+
+    def _record_decision(self, *, is_refused: bool) -> None:
+        count = _DECISIONS_PER_WORKER * self._worker_count
+        self._refused_share += (is_refused - self._refused_share) / count
 
     def has_room(self, new_count: int, transit_count: int) -> bool:
         """Return whether one more ordinary part may be sent. See `GrantQueue` for the arguments."""
@@ -258,11 +273,10 @@ class FairQueue(Generic[J]):
         return seconds <= _GRANT_BACKLOG_SECONDS or count < self._worker_count
 
     def check_account(self, key: AccountKey, now: float) -> None:
-        """Raise OverloadedError if the account is delayed, and its next job would be refused."""
-        account = self._open_account(key, now)
-        delay_seconds = self._compute_account_delay(account, now)
-        if delay_seconds and self._check_backlog(account, now + delay_seconds, now)[1]:
-            raise _create_refusal(key, is_delayed=True)
+        """Raise OverloadedError if the account's announced part should not wait for room."""
+        is_delayed = self._compute_account_delay(self._open_account(key, now), now) > 0
+        if (is_delayed or self._is_shedding) and self.answer_probe(key, now).is_full:
+            raise _create_refusal(key, is_delayed, self._is_shedding)
 
     def _sum_announcements(self, now: float) -> float:
         self._announcements = {k: v for k, v in self._announcements.items() if v.expires_at > now}
@@ -274,7 +288,10 @@ class FairQueue(Generic[J]):
         """Return the backlog that the account's next job would meet."""
         account = self._open_account(key, now)
         delay_seconds = self._compute_account_delay(account, now)
-        seconds, is_full = self._check_backlog(account, now + delay_seconds, now)
+        max_seconds = _SHEDDING_BACKLOG_SECONDS if self._is_shedding else MAX_BACKLOG_SECONDS
+        seconds, is_full = self._check_backlog(account, now + delay_seconds, max_seconds, now)
+        if is_full and not delay_seconds:
+            self._record_decision(is_refused=True)
         self._announcements.pop(account, None)
         seconds += self._sum_announcements(now)
         if extension and extension.announces_part and not (is_full or delay_seconds):
@@ -285,7 +302,7 @@ class FairQueue(Generic[J]):
                 self._announcements[account] = _Announcement(
                     added_seconds, now + _ANNOUNCEMENT_SECONDS
                 )
-        return ProbeReply(backlog_seconds=seconds, is_full=is_full)
+        return ProbeReply(backlog_seconds=seconds, is_full=is_full, is_shedding=self._is_shedding)
 
     def add_job(self, job: J, now: float) -> None:
         """Raise OverloadedError if the backlog is full. A job without patches always fits."""
@@ -305,18 +322,20 @@ class FairQueue(Generic[J]):
             min_seconds = self._min_allowed_seconds / _ALLOWED_JOB_COUNT
             _set_open_seconds(job, max(job.estimated_seconds, min_seconds))
         self._rank_job(job, now)
-        seconds, is_full = (
-            self._check_backlog(account, job.rank, now) if job.patch_count else (0, False)
+        is_granted = job.was_granted and not job.is_delayed
+        max_seconds = _MAX_GRANTED_BACKLOG_SECONDS if is_granted else MAX_BACKLOG_SECONDS
+        is_full = (
+            job.patch_count > 0 and self._check_backlog(account, job.rank, max_seconds, now)[1]
         )
         if not job.is_delayed:
-            is_full &= not job.was_granted or seconds > _MAX_GRANTED_BACKLOG_SECONDS
+            self._record_decision(is_refused=is_full)
             self._ordinary_job_at = now
             if job.patch_count:
                 difference = job.estimated_seconds - self._ordinary_job_seconds
                 self._ordinary_job_seconds += _SAMPLE_WEIGHT * difference
         if is_full:
             _set_open_seconds(job, 0.0)
-            raise _create_refusal(job.account_key, job.is_delayed)
+            raise _create_refusal(job.account_key, job.is_delayed, self._is_shedding)
         self._insert_job(job)
 
     def _insert_job(self, job: J) -> None:
@@ -499,10 +518,11 @@ class FairQueue(Generic[J]):
                     _update_cost(self._seconds_per_patch, job.workload, usual_sample)
 
 
-def _create_refusal(key: AccountKey, is_delayed: bool) -> OverloadedError:
+def _create_refusal(key: AccountKey, is_delayed: bool, is_shedding: bool) -> OverloadedError:
     return OverloadedError(
         f"this node's scoring queue is full for credential_id={key[0]!r} at priority={key[1]!r}"
-        + ("; send fewer requests at a time" if is_delayed else "")
+        + ("; send fewer requests at a time" if is_delayed else ""),
+        is_shedding=is_shedding,
     )
 
 

@@ -2,7 +2,8 @@
 
 A caller without a *credit* announces its body, and waits for a *grant*. It gets one while the bytes
 in transit fit the link's window and the workers have room, and a refusal if that would take too
-long. Replies carry credits while nobody waits. See journal/part-admission.md.
+long. Replies carry credits while nobody waits for the link, since an overloaded CPU must not also
+handle an announcement for each part. See journal/part-admission.md.
 """
 
 from __future__ import annotations
@@ -39,9 +40,11 @@ _MAX_LINK_COUNT = 128
 _LONG_WAIT_SECONDS = 4.0  # of a background call, and of any ticket once the node is shedding
 _COSTLY_REFUSAL_COUNT = 300  # in the last 2 s; they take a few percent of a core
 # Bodies without a grant are stopped if there are this many, and the link needs this long for them.
-# While they delay no announced one, and none is late, it may need this share of their timeout.
+# Beside announced ones, that time is halved. Otherwise it is this share of their timeout, if that
+# is longer and none has been late.
 _MAX_UNGRANTED_COUNT, _MAX_UNGRANTED_SECONDS, _UNGRANTED_TIMEOUT_SHARE = 4, 0.5, 0.25
-_REFUSAL_SECONDS = 1.0  # without new credits
+# While the workers limit the rate, the link's is unknown, and callers probe before they send.
+_CPU_LIMITED_FACTOR = 8.0
 _CHALLENGE_SECONDS = 1.0  # between two challengers whose rates were unknown, for each live body
 
 
@@ -49,30 +52,44 @@ class GrantQueue:
     def __init__(self, has_search_room: Callable[[int, int], bool]) -> None:
         """`has_search_room` gets the numbers of live parts just begun, and of all in transit."""
         self._has_search_room, self.lanes, self.credits = has_search_room, Lanes(), Credits()
-        self._challenged_at = -math.inf
+        self._challenged_at = self._workers_refused_at = -math.inf
         self._challenger: Ticket | None = None  # the last one whose sender's rate was known
         self._refusals, self.needs_ticks = DecayingSum(), False
 
-    def is_contended(self, sender: Sender, now: float) -> bool:
-        lane = self.lanes.select_lane(sender)
-        return lane.waiting.count > 0 or now < lane.refused_at + _REFUSAL_SECONDS
+    def count_refusal(self, now: float) -> bool:
+        """Return whether refusals, by the workers too, are frequent enough to be costly."""
+        self._refusals.add_value(1.0, now)
+        if now > self.lanes.live.link_refused_at + _OVERLOAD_SECONDS:
+            self._workers_refused_at = now
+        return self._refusals.value > _COSTLY_REFUSAL_COUNT
 
-    def record_search(self, is_refused: bool, now: float) -> bool:
-        """Count the workers' decision on a live part. Return whether the node is shedding."""
-        return self.lanes.live.record_decision(is_refused, now)
+    def issue_credit(
+        self, holder: Hashable, sender: Sender, byte_count: int, now: float, *, is_new: bool = False
+    ) -> float:
+        """Return for how many seconds `holder` may send one body without a grant, or 0.
 
-    def issue_credit(self, holder: Hashable, sender: Sender, byte_count: int, now: float) -> float:
-        """Return for how many seconds `holder` may send one body without a grant, or 0."""
+        With `is_new`, it has sent no part yet. Many such parts may come at once, so they wait.
+        """
         self.credits.revoke_credit(holder)
-        lane = self.lanes.select_lane(sender)
-        if self.is_contended(sender, now) or self.lanes.live.waiting.count:
+        lane, live = self.lanes.select_lane(sender), self.lanes.live
+        if lane.is_contended(now) or live.is_contended(now):
+            return 0.0
+        if is_new and (lane.waiting.count or not self._can_search(lane, now)):
             return 0.0
         if lane.window.is_saturated(now) and lane.count_blocking_bytes(byte_count, now):
             return 0.0
-        favors_distant = not self.lanes.live.window.is_saturated(now)
-        rate, transit_bytes = self.lanes.meter.get_rate(), lane.transfer_bytes
+        favors_distant = not live.window.is_saturated(now)
+        rate = max(self.lanes.meter.get_rate(), live.window.flow_meter.get_rate())
+        if now < self._workers_refused_at + _OVERLOAD_SECONDS:
+            rate *= _CPU_LIMITED_FACTOR
         return self.credits.add_credit(
-            holder, sender, byte_count, rate, transit_bytes, now, favors_distant=favors_distant
+            holder,
+            sender,
+            byte_count,
+            rate,
+            lane.transfer_bytes,
+            now,
+            favors_distant=favors_distant,
         )
 
     def start_ungranted_transfer(self, ticket: Ticket, *, may_refuse: bool, now: float) -> None:
@@ -82,13 +99,16 @@ class GrantQueue:
         if blocking_bytes := lane.count_blocking_bytes(ticket.byte_count, now):
             self.needs_ticks = True
             seconds = _MAX_UNGRANTED_SECONDS
-            if not lane.waiting.count and now > lane.late_at + _OVERLOAD_SECONDS:
+            if now < lane.announced_at + _OVERLOAD_SECONDS:
+                seconds /= 2
+            elif now > lane.late_at + _OVERLOAD_SECONDS:
                 seconds = max(seconds, _UNGRANTED_TIMEOUT_SHARE * ticket.sender.timeout_seconds)
             max_bytes = max(lane.window.meter.get_rate() * seconds, 2 * lane.window.get_bytes(now))
             is_full = blocking_bytes > max_bytes and len(lane.transfers) >= _MAX_UNGRANTED_COUNT
             if may_refuse and is_full and lane.window.is_saturated(now):
+                lane.blocked_at = now
                 raise self._refuse_ticket(ticket, lane, now)
-        ticket.is_flowing = True
+        ticket.is_flowing, ticket.is_unsolicited = True, may_refuse
         self.lanes.start_transfer(ticket, lane, now)
 
     def finish_ticket(self, ticket: Ticket, *, is_complete: bool, now: float) -> None:
@@ -103,7 +123,10 @@ class GrantQueue:
             self._grant_waiting_tickets(lane, now)
 
     def _has_room(self, ticket: Ticket, lane: Lane, now: float) -> bool:
-        return not lane.count_blocking_bytes(ticket.byte_count, now) and self._can_search(lane, now)
+        if not lane.has_room(ticket, now):
+            lane.blocked_at = now
+            return False
+        return ticket.deliver_decision is None or self._can_search(lane, now)
 
     def _can_search(self, lane: Lane, now: float) -> bool:
         if lane is self.lanes.background:
@@ -118,12 +141,14 @@ class GrantQueue:
         """
         lane = self.lanes.live
         rates = [ticket.estimate_rate(TARGET_SECONDS, now) for ticket in lane.transfers]
-        min_rate = max(SLOW_RATIO * max(rates, default=math.inf), 1.5 * self.lanes.meter.get_rate())
-        for ticket in tickets:
+        known_rate = max((rate for rate in rates if rate < math.inf), default=0.0)
+        min_rate = max(SLOW_RATIO * known_rate, 1.5 * self.lanes.meter.get_rate())
+        for ticket in tickets if rates else ():
             if ticket.sender.rate < math.inf:
                 is_due = self._challenger not in lane.transfers
             else:
                 is_due = now > self._challenged_at + _CHALLENGE_SECONDS * len(rates)
+                is_due &= math.inf not in rates
             if (
                 is_due
                 and ticket.sender.rate > min_rate
@@ -140,13 +165,14 @@ class GrantQueue:
         return None
 
     def _refuse_ticket(self, ticket: Ticket, lane: Lane, now: float) -> OverloadedError:
-        is_link = lane.count_blocking_bytes(ticket.byte_count, now)
-        self._refusals.add_value(1.0, now)
+        if is_link := lane.is_blocked(now):
+            lane.link_refused_at = now
+            ticket.sender.forget_slow_rate(self.lanes.meter.get_rate(), now)
         return OverloadedError(
             f"this node's {'link' if is_link else 'scoring queue'} is full: {lane.waiting.count} "
             f"requests wait, and {len(lane.transfers)} are in transit",
-            is_shedding=lane.record_decision(True, now),
-            is_costly=self._refusals.value > _COSTLY_REFUSAL_COUNT,
+            is_shedding=lane.record_decision(True, now) and not ticket.is_minor,
+            was_announced=is_link,
         )
 
     def _predict_rate(self, lane: Lane) -> float:
@@ -185,13 +211,14 @@ class GrantQueue:
         is_first = not lane.waiting.has_credential(ticket)
         if ticket.is_background:
             seconds = _LONG_WAIT_SECONDS
-        if now < lane.overloaded_at + _OVERLOAD_SECONDS or (lane.is_shedding and not is_first):
+        is_overloaded = now < lane.overloaded_at + _OVERLOAD_SECONDS
+        if not ticket.is_minor and (is_overloaded or (lane.is_shedding and not is_first)):
             return seconds
         # Another credential's flood does not end a burst.
         started_at = max(lane.waiting_since, lane.few_ahead_at if is_first else -math.inf)
         if now < started_at + _BURST_SECONDS and ticket.sender.waiting_count < _MAX_SENDER_COUNT:
             seconds = max(seconds, _BURST_SECONDS)
-        if lane.count_blocking_bytes(ticket.byte_count, now):
+        if lane.is_blocked(now):
             seconds = max(seconds, min(timeout_seconds / 2, _MAX_LINK_COUNT * body_seconds))
         return seconds
 
@@ -208,17 +235,23 @@ class GrantQueue:
         """Return True for a grant, or False if `ticket` waits. Raise OverloadedError otherwise."""
         lane = self.lanes.select_lane(ticket.sender, ticket.is_background)
         self.lanes.poll_transfers(TICK_SECONDS, now)
-        if (not lane.waiting.count and self._has_room(ticket, lane, now)) or (
+        if ticket.deliver_decision is not None:
+            lane.announced_at = now
+        is_next = not lane.waiting.count or not (ticket.deliver_decision or lane.is_blocked(now))
+        if (is_next and self._has_room(ticket, lane, now)) or (
             lane is self.lanes.live and may_wait and self._find_challenger([ticket], now)
         ):
             if ticket.deliver_decision is not None:
                 self.lanes.start_transfer(ticket, lane, now)
             return True
         if not may_wait:
-            raise OverloadedError("this node has no room for an optional request")
+            raise OverloadedError(
+                "this node has no room for an optional request", was_announced=True
+            )
         is_first = not lane.waiting.has_credential(ticket)
         if has_few_ahead := is_first and lane.waiting.count_tickets_ahead(ticket) <= 2:
             lane.few_ahead_at = now
+        ticket.is_minor = lane.demands.record_ticket(ticket, now)
         ticket.queued_at, ticket.expires_at = now, now + ticket.get_timeout(now) / 2
         # Until then, the rate may be far below what the link carries.
         is_rate_known = lane.window.is_saturated(now) or not self._can_search(lane, now)
@@ -226,7 +259,7 @@ class GrantQueue:
             max_seconds = self._compute_max_wait(ticket, lane, now)
             slack_seconds = ticket.deadline - now - self._estimate_transfer(ticket, lane, now)
             if self.estimate_wait(ticket) > min(max_seconds, slack_seconds):
-                if is_first and not has_few_ahead:
+                if is_first and not (has_few_ahead or ticket.is_minor):
                     lane.overloaded_at = now
                 raise self._refuse_ticket(ticket, lane, now)
             ticket.expires_at = now + min(slack_seconds, 1.5 * max_seconds + _MAX_WAIT_SECONDS)

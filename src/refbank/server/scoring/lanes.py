@@ -5,13 +5,14 @@ from __future__ import annotations
 import math
 
 from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateMeter
-from refbank.server.scoring.tickets import Sender, Ticket, TicketQueue
+from refbank.server.scoring.tickets import Demands, Sender, Ticket, TicketQueue
 
 _IDLE_SECONDS, _STALL_SECONDS, _FULL_STALL_SECONDS = 0.06, 0.25, 1.0  # without progress
 SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bottleneck
 MIN_LIVE_SHARE = 0.5  # of the link, for which the live window is always large enough
 _MAX_SLOW_SHARE = 1 / 3  # of a saturated link, which slow senders may take from the others
 _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
+_CONTENTION_SECONDS = 1.0  # after a refusal for the link's sake
 _SHEDDING_SECONDS = 2.0  # after the last refusal
 _SHEDDING_SHARE, _DECISION_COUNT = 0.2, 50  # of refusals, and over how many it is averaged
 POLL_SECONDS = 0.05  # between two readings of the transfers' progress, while nobody waits
@@ -21,12 +22,14 @@ class Lane:
     """Bodies that wait for each other. A slow sender or a background call blocks no other lane."""
 
     def __init__(self, window: LinkWindow) -> None:
-        self.window, self.waiting = window, TicketQueue()
+        self.window, self.waiting, self.demands = window, TicketQueue(), Demands()
         self.transfers: set[Ticket] = set()
         self.transfer_bytes = 0  # their full sizes
         self.flowing_count = 0  # of those whose first bytes have arrived
         self.few_ahead_at = -math.inf  # when a credential's only ticket last had few ahead of it
         self.overloaded_at = -math.inf  # when such a ticket was last refused for those ahead
+        self.blocked_at = self.link_refused_at = -math.inf  # of a ticket, for the link's sake
+        self.announced_at = -math.inf
         self.progressed_at = self.late_at = -math.inf  # when bytes arrived, and a body was late
         self.waiting_since, self.refused_at, self.refused_share = math.inf, -math.inf, 0.0
 
@@ -49,6 +52,26 @@ class Lane:
             if not ticket.is_stalled
         )
         return blocking_bytes if blocking_bytes >= window_bytes else 0
+
+    def has_room(self, ticket: Ticket, now: float) -> bool:
+        """Unsolicited bodies could fill the whole window, so they leave half to announced ones."""
+        blocking_bytes = self.count_blocking_bytes(ticket.byte_count, now)
+        if not blocking_bytes or ticket.deliver_decision is None:
+            return not blocking_bytes
+        unsolicited_bytes = sum(
+            min(other.byte_count - other.received_bytes, ticket.byte_count)
+            for other in self.transfers
+            if other.is_unsolicited and not other.is_stalled
+        )
+        return blocking_bytes - unsolicited_bytes < self.window.get_bytes(now) / 2
+
+    def is_blocked(self, now: float) -> bool:
+        """Return whether tickets wait for the link, as opposed to the workers."""
+        return now < self.blocked_at + TARGET_SECONDS
+
+    def is_contended(self, now: float) -> bool:
+        is_waiting = self.waiting.count > 0 and self.is_blocked(now)
+        return is_waiting or now < self.link_refused_at + _CONTENTION_SECONDS
 
     def record_decision(self, is_refused: bool, now: float) -> bool:
         """Return whether the lane is shedding."""
@@ -102,10 +125,13 @@ class Lanes:
 
     def start_transfer(self, ticket: Ticket, lane: Lane, now: float) -> None:
         ticket.started_at = ticket.progressed_at = now
+        ticket.was_sender_slow = (
+            ticket.sender.is_slow and ticket.sender.rate < self.meter.get_rate()
+        )
         self._add_transfer(ticket, lane, now)
 
     def _mark_slow(self, ticket: Ticket, now: float) -> None:
-        ticket.sender.is_slow = True
+        ticket.sender.is_slow, ticket.sender.measured_at = True, now
         if self.by_ticket[ticket] is self.live:
             self._remove_transfer(ticket, 0, now)
             self._add_transfer(ticket, self.slow, now)
@@ -121,6 +147,7 @@ class Lanes:
                 for ticket in list(lane.transfers):
                     ticket.is_stalled = self._is_stalled(ticket, lane, now)
                     if ticket.is_stalled:
+                        ticket.has_stalled = True
                         self._mark_slow(ticket, now)
 
     def _is_stalled(self, ticket: Ticket, lane: Lane, now: float) -> bool:
@@ -145,13 +172,16 @@ class Lanes:
 
     def _compare_rates(self, ticket: Ticket, now: float) -> None:
         """Record the rate of the body that has ended, and mark those that it has overtaken."""
-        ticket.sender.rate = rate = ticket.estimate_rate(0.0, now + 1e-4)
+        sender, rate = ticket.sender, ticket.estimate_rate(0.0, now + 1e-4)
+        # One slow body, as after a lost packet, does not make a fast sender slow.
+        sender.rate = rate if sender.rate == math.inf else max(rate, sender.rate / SLOW_RATIO)
+        sender.measured_at = now
         window, link_rate = self.live.window, self.meter.get_rate()
         transfers = *self.live.transfers, *self.slow.transfers
         fair_rate = link_rate / (len(transfers) + 1) if ticket.sender.is_slow else 0.0
         is_long = now > ticket.started_at + TARGET_SECONDS
         other_rate = max(ticket.overtaking_rate, fair_rate)
-        ticket.sender.is_slow = is_long and SLOW_RATIO * rate < other_rate
+        sender.is_slow = is_long and SLOW_RATIO * sender.rate < other_rate
         # TCP shares a full link unevenly. Only a body that found it nearly free shows slow senders.
         min_rate = link_rate * (1.5 if window.is_full(now) else 0.75)
         is_timed = ticket.deliver_decision is not None  # Without a grant, its start is uncertain.
@@ -168,8 +198,12 @@ class Lanes:
         ticket.received_bytes += new_bytes
         lane = self._remove_transfer(ticket, new_bytes, now)
         self.poll_transfers(POLL_SECONDS, now)
-        if ticket.byte_count >= _MIN_RATED_BYTES and (is_complete or ticket.received_bytes):
+        if ticket.has_stalled:  # A pause says nothing about its next body.
+            ticket.sender.is_slow = ticket.was_sender_slow
+        elif ticket.byte_count >= _MIN_RATED_BYTES and (is_complete or ticket.received_bytes):
             self._compare_rates(ticket, now)
+        if is_complete:
+            lane.record_decision(False, now)
         if ticket.is_late(now):
             lane.late_at = now
             lane.window.record_late_body(now)

@@ -14,7 +14,7 @@ from concurrent.futures import Future, InvalidStateError
 import msgspec
 from blake3 import blake3
 
-from refbank.errors import NotFoundError, OverloadedError, RefbankError, UnavailableError
+from refbank.errors import NotFoundError, RefbankError, UnavailableError
 from refbank.protocol.call_options import CallOptions
 from refbank.protocol.limits import validate_digest
 from refbank.protocol.manifests import Manifest, encode_manifest
@@ -157,18 +157,12 @@ class ScoringService:
         self, job: SearchJob, name: str, part_count: float, options: CallOptions
     ) -> None:
         """Raise OverloadedError if the queue is full."""
-        refusal = None
+        is_admitted = False
         try:
             self.workers.submit_job(job)
-        except OverloadedError as error:
-            refusal = str(error)
-        self.record_attempt(name, part_count, job.patches.nbytes, options, refusal is None)
-        is_shedding = False
-        if not job.is_delayed:
-            with self.grants as queue:
-                is_shedding = queue.record_search(refusal is not None, time.monotonic())
-        if refusal is not None:
-            raise OverloadedError(refusal, is_shedding=is_shedding)
+            is_admitted = True
+        finally:
+            self.record_attempt(name, part_count, job.patches.nbytes, options, is_admitted)
 
     def _count_replicas(self) -> None:
         counts, now = {}, time.monotonic()

@@ -4,14 +4,19 @@ from __future__ import annotations
 
 import math
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 
 from refbank.errors import OverloadedError
+from refbank.server.scoring.fair_queue import DecayingSum
 
 _MIN_PROGRESS_BYTES = 2**12
 _MIN_POLLED_SECONDS = 0.04  # Each poll releases the GIL, and a fast link needs none.
 _DEFAULT_TIMEOUT_SECONDS = 30.0
+_MEASUREMENT_SECONDS = 3.0
+# A part type or a credential is minor beside one with this many times its tickets, and this many.
+_MINOR_RATIO, _MIN_MAJOR_COUNT = 4.0, 20.0
+_PART_BYTES = 800 * 1024  # A larger body counts as several.
 _LATE_SHARE = 0.7  # of the time from its announcement to its deadline
 _ABANDONED_SECONDS = 1.5  # A hedge ends a transfer earlier.
 
@@ -21,12 +26,20 @@ class Sender:
     """One client. All of its connections share its path to this node."""
 
     round_trip_seconds: float = math.inf  # the least one seen
-    rate: float = math.inf  # of its last body, in bytes per second
-    is_slow: bool = False  # Its last body stalled, or a far faster one overtook it.
+    rate: float = math.inf  # of its last bodies, in bytes per second
+    is_slow: bool = False  # A body is stalled, or a far faster one has overtaken its last.
     timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS  # of its last request that named one
     keepalive_at: float = 0.0  # of the next one
+    measured_at: float = 0.0  # when a body last showed those two
     credit_count: int = 0
     waiting_count: int = 0  # of its tickets
+
+    def forget_slow_rate(self, link_rate: float, now: float) -> None:
+        """Call it at a refusal. Only a body can show that the sender is fast again."""
+        if now > self.measured_at + _MEASUREMENT_SECONDS and (
+            self.is_slow or self.rate < link_rate
+        ):
+            self.rate, self.is_slow = math.inf, False
 
 
 @dataclass(eq=False, slots=True, kw_only=True)
@@ -55,6 +68,10 @@ class Ticket:
     progressed_at: float = math.inf
     progressed_bytes: int = 0  # `received_bytes` at that time
     is_stalled: bool = False
+    is_unsolicited: bool = False  # It has neither a grant nor a credit.
+    has_stalled: bool = False
+    was_sender_slow: bool = False  # at its start
+    is_minor: bool = False  # see Demands
     overtaking_rate: float = 0.0  # of the fastest body that began and ended during this one
 
     def get_timeout(self, now: float) -> float:
@@ -83,6 +100,27 @@ class Ticket:
         is_abandoned = self.received_bytes < self.byte_count and seconds > _ABANDONED_SECONDS
         is_late = is_abandoned or seconds > _LATE_SHARE * (self.deadline - announced_at)
         return is_late and not self.is_stalled
+
+
+class Demands:
+    """Counts the recent tickets that found no room, so that refusals fall on those with most."""
+
+    def __init__(self) -> None:
+        self._counts: dict[Hashable, DecayingSum] = {}
+        self._peaks, self._pruned_at = (DecayingSum(), DecayingSum()), -math.inf
+
+    def record_ticket(self, ticket: Ticket, now: float) -> bool:
+        """Return whether its part type or its credential is minor."""
+        if now > self._pruned_at + _MEASUREMENT_SECONDS:
+            self._counts = {k: v for k, v in self._counts.items() if v.get_value(now) > 0.1}
+            self._pruned_at = now
+        weight = max(ticket.byte_count / _PART_BYTES, 1.0)
+        is_minor, keys = False, (ticket.part_type, (ticket.part_type, ticket.credential_id))
+        for key, peak in zip(keys, self._peaks, strict=True):
+            (count := self._counts.setdefault(key, DecayingSum())).add_value(weight, now)
+            peak.add_value(max(count.value - peak.get_value(now), 0.0), now)
+            is_minor |= peak.value > max(_MINOR_RATIO * count.value, _MIN_MAJOR_COUNT)
+        return is_minor
 
 
 class TicketQueue:

@@ -241,6 +241,7 @@ def test_bodies_without_grants_are_stopped_only_if_they_would_be_late(timeout_se
     link, flow = SimulatedLink(15), Flow(100)
     link.run_flows(3, flow)
     link.run_flows(2)
+    link.queue.lanes.live.announced_at = -math.inf  # Only such callers remain.
     sender, refusal_count = Sender(0.0, timeout_seconds=timeout_seconds), 0
     for _ in range(40):
         ticket = Ticket(sender=sender, byte_count=PART_BYTES, count_received_bytes=lambda _: 0)

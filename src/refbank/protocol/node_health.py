@@ -119,7 +119,7 @@ class NodeHealth:
         self._transport, self.handshakes = transport, transport.handshakes
         self._nodes: defaultdict[str, NodeState] = defaultdict(NodeState)
         self._probes: dict[tuple[str, Channel, bytes], Probe] = {}  # while they run
-        self.answered_at = self.keepalive_at = -math.inf  # of any node
+        self.answered_at = self._keepalive_at = -math.inf  # of any node
         self._deferred_at = -math.inf  # when a node last named a time to retry
         transport.record_keepalive = self._record_keepalive
 
@@ -127,8 +127,11 @@ class NodeHealth:
         """It replaces a probe, which would need a second connection over a busy link."""
         node = self._nodes[url]
         node.keepalive_at = node.answered_at = self.answered_at = time.monotonic()
-        self.keepalive_at = node.keepalive_at
+        self._keepalive_at = node.keepalive_at
         node.awaited_since = math.inf
+
+    def has_keepalive_since(self, since: float) -> bool:
+        return self._keepalive_at > since
 
     def has_keepalive(self, url: str) -> bool:
         return time.monotonic() < self._nodes[url].keepalive_at + PROBE_INTERVAL_SECONDS

@@ -356,9 +356,9 @@ class RemoteScorer:
                 )
             except UnavailableError:
                 # A timeout beside busy nodes also shows an overload, perhaps of this client.
-                now, keepalive_at = time.monotonic(), self._connection.health.keepalive_at
+                now, health = time.monotonic(), self._connection.health
                 is_timeout = now >= started_at + timeout_seconds - _TIMER_ERROR_SECONDS
-                if priority == "live" and is_timeout and keepalive_at > started_at:
+                if priority == "live" and is_timeout and health.has_keepalive_since(started_at):
                     self._throttle.record_refusal(now, is_costly=True)
                 raise
         if priority == "live":

@@ -227,9 +227,10 @@ class GrantQueue:
         rate = self._predict_rate(lane)
         shared_seconds = 1.5 * (ticket.byte_count + 2 * lane.window.get_bytes(now)) / rate
         shared_seconds = max(shared_seconds, 1.2 * ticket.byte_count / ticket.sender.rate)
-        return max(
-            min(shared_seconds, 0.6 * ticket.get_timeout(now)), 1.5 * ticket.byte_count / rate
-        )
+        seconds = min(shared_seconds, 0.6 * ticket.get_timeout(now))
+        if SLOW_RATIO * rate < ticket.sender.rate < math.inf:  # It may become a challenger.
+            return seconds
+        return max(seconds, 1.5 * ticket.byte_count / rate)
 
     def request_grant(self, ticket: Ticket, *, may_wait: bool, now: float) -> bool:
         """Return True for a grant, or False if `ticket` waits. Raise OverloadedError otherwise."""

@@ -51,7 +51,7 @@ _BUNDLE_TIMEOUT_SECONDS = 2.0  # after which each blob is fetched by itself, fro
 _CHUNK_SOURCE_COUNT = 3  # of the holders
 # A replica reads a blob in one response, which saves connections, unless that would occupy its
 # event loop, or the storage nodes would send too much to all replicas together.
-_MIN_WHOLE_BYTES, _MAX_WHOLE_BYTES, _MAX_TOTAL_WHOLE_BYTES = 2**19, 2**22, 2**24
+_MIN_WHOLE_BYTES, _MAX_WHOLE_BYTES, _MAX_TOTAL_WHOLE_BYTES = 2**19, 2**22, 2**25
 _MANY_BLOB_COUNT = 512  # If more are missing, copying packs is likely to be faster.
 
 

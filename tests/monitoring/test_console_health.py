@@ -217,6 +217,7 @@ def test_a_list_covers_all_part_types_and_rereads_few_for_each_status(
     console.sign_in(cluster, path)
     view = page.locator(f'.table[data-key="{table}"]')
     expect(view.locator("output")).to_have_text(re.compile(r"^1\d\d in all"))
+    expect(page.locator("main")).not_to_contain_text("are loading")
     assert set(read_names) == set(part_type_names)
 
     for _ in range(2):

@@ -82,7 +82,9 @@ def test_a_node_that_cannot_write_collects_only_if_no_other_can(tmp_path):
     members = [Member(node_id=name, url=f"http://{name}", group="main") for name in "abc"]
     full_members = set()
     catalog = Mock(part_types={"door": Mock(group="main")}, list_group=lambda _: members)
-    peers = Mock(get_state=lambda member: Mock(can_write=member not in full_members))
+    peers = Mock(
+        get_state=lambda member: Mock(can_write=member not in full_members, is_cut_off=False)
+    )
     reports = StationReports(Mock(catalog=catalog, peers=peers), Mock(), Mock(), tmp_path)
     first = reports.get_collector("door")
     for _ in members:

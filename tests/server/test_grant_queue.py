@@ -23,6 +23,7 @@ class Flow:
     timeout_seconds: float = 2.0
     part_type: str = "door"
     credential_id: str = "admin"
+    has_shared_link: bool = False  # `sender_rate` is for all of its senders together.
     is_background: bool = False
     byte_count: int = PART_BYTES
     outcomes: Counter = field(default_factory=Counter)
@@ -79,8 +80,9 @@ class SimulatedLink:
 
     def move_bytes(self):
         moving = {t: b for t, b in self.bodies.items() if b.starts_at <= self.now}
-        counts, rate = Counter(ticket.sender for ticket in moving), self.rate
-        limits = {t: b.flow.sender_rate / counts[t.sender] for t, b in moving.items()}
+        paths = {t: b.flow if b.flow.has_shared_link else t.sender for t, b in moving.items()}
+        counts, rate = Counter(paths.values()), self.rate
+        limits = {t: b.flow.sender_rate / counts[paths[t]] for t, b in moving.items()}
         for index, ticket in enumerate(sorted(limits, key=limits.get)):
             rate -= (share := min(limits[ticket], rate / (len(limits) - index)))
             if share:
@@ -179,6 +181,30 @@ def test_sender_is_served_again_after_a_pause_beside_slow_senders():
         flow.sender_rate, flow.outcomes = sender_rate, Counter()
         link.run_flows(seconds, flow, slow_flow)
     assert flow.outcomes["scored"] > 40 and count_losses(flow) == 0
+
+
+@pytest.mark.parametrize("local_parts_per_second", [0, 8])
+@pytest.mark.parametrize("plant_rate", [1.5, 15])
+def test_saturated_uplink_of_one_plant_costs_other_plants_no_part(
+    plant_rate, local_parts_per_second
+):
+    link, local_flow = SimulatedLink(1500), Flow(local_parts_per_second, 4)
+    flows = [
+        Flow(2, 1, n * PART_BYTES, timeout_seconds=10, credential_id=str(n)) for n in (4, 5, 8)
+    ]
+    link.run_flows(10, local_flow, *flows)
+    plant = Flow(36, 18, plant_rate * PART_BYTES, timeout_seconds=10, has_shared_link=True)
+    link.run_flows(30, local_flow, plant, *flows)
+    assert sum(map(count_losses, [local_flow, *flows])) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="Each of the plant's stations is granted a first body.")
+def test_plant_far_beyond_its_uplink_still_gets_parts_scored():
+    link, local_flow = SimulatedLink(1500), Flow(8, 4)
+    link.run_flows(10, local_flow)
+    plant = Flow(36, 18, 1.5 * PART_BYTES, timeout_seconds=10, has_shared_link=True)
+    link.run_flows(30, local_flow, plant)
+    assert plant.outcomes["scored"] > 0.5 * 30 * 1.5
 
 
 def test_several_quiet_part_types_lose_no_part_beside_a_flood():

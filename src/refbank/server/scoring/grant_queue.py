@@ -96,6 +96,12 @@ class GrantQueue:
         """Count a body that has begun. Raise OverloadedError if its sender should be stopped."""
         lane = self.lanes.select_lane(ticket.sender, ticket.is_background)
         self.lanes.poll_transfers(POLL_SECONDS, now)
+        # On a collapsed link, many bodies stall, and so count in no window.
+        own_count = ticket.sender.transfer_count if may_refuse else 0
+        has_many = own_count >= 2 * _MAX_UNGRANTED_COUNT
+        if has_many and 3 * self._count_stalled_bodies(ticket.sender) > own_count:
+            lane.blocked_at = now
+            raise self._refuse_ticket(ticket, lane, now)
         if blocking_bytes := lane.count_blocking_bytes(ticket.byte_count, now):
             self.needs_ticks = True
             seconds = _MAX_UNGRANTED_SECONDS
@@ -105,6 +111,8 @@ class GrantQueue:
                 seconds = max(seconds, _UNGRANTED_TIMEOUT_SHARE * ticket.sender.timeout_seconds)
             max_bytes = max(lane.window.meter.get_rate() * seconds, 2 * lane.window.get_bytes(now))
             is_full = blocking_bytes > max_bytes and len(lane.transfers) >= _MAX_UNGRANTED_COUNT
+            ticket.deadline = now + ticket.sender.timeout_seconds
+            is_full = is_full and not self.lanes.has_own_bottleneck(ticket, now)
             if may_refuse and is_full and lane.window.is_saturated(now):
                 lane.blocked_at = now
                 raise self._refuse_ticket(ticket, lane, now)
@@ -122,6 +130,9 @@ class GrantQueue:
         if lane.waiting.count:
             self._grant_waiting_tickets(lane, now)
 
+    def _count_stalled_bodies(self, sender: Sender) -> int:
+        return sum(t.is_stalled and t.sender is sender for t in self.lanes.slow.transfers)
+
     def _has_room(self, ticket: Ticket, lane: Lane, now: float) -> bool:
         if not lane.has_room(ticket, now):
             lane.blocked_at = now
@@ -133,6 +144,16 @@ class GrantQueue:
             return True  # The workers delay such a job, or refuse its announcement.
         new_count = sum(ticket.started_at > now - _ARRIVAL_SECONDS for ticket in lane.transfers)
         return self._has_search_room(new_count, len(lane.transfers))
+
+    def _may_pass_window(self, ticket: Ticket, lane: Lane, now: float) -> bool:
+        ticket.is_unsolicited = (
+            ticket.deliver_decision is not None
+            and not ticket.is_background
+            and lane.is_blocked(now)
+            and self.lanes.has_own_bottleneck(ticket, now)
+            and self._can_search(lane, now)
+        )
+        return ticket.is_unsolicited
 
     def _find_challenger(self, tickets: list[Ticket], now: float) -> Ticket | None:
         """Return one whose sender may be far faster than those that fill the live window.
@@ -238,12 +259,17 @@ class GrantQueue:
         self.lanes.poll_transfers(TICK_SECONDS, now)
         if ticket.deliver_decision is not None:
             lane.announced_at = now
+        elif not ticket.is_background and self.lanes.has_own_bottleneck(ticket, now):
+            return True
         is_next = not lane.waiting.count or not (ticket.deliver_decision or lane.is_blocked(now))
         if (is_next and self._has_room(ticket, lane, now)) or (
             lane is self.lanes.live and may_wait and self._find_challenger([ticket], now)
         ):
             if ticket.deliver_decision is not None:
                 self.lanes.start_transfer(ticket, lane, now)
+            return True
+        if self._may_pass_window(ticket, lane, now):
+            self.lanes.start_transfer(ticket, lane, now)
             return True
         if not may_wait:
             raise OverloadedError(
@@ -288,10 +314,7 @@ class GrantQueue:
 
     def _grant_waiting_tickets(self, lane: Lane, now: float) -> None:
         while (ticket := next(iter(lane.waiting), None)) and self._has_room(ticket, lane, now):
-            stalled = (
-                t for t in self.lanes.slow.transfers if t.is_stalled and t.sender is ticket.sender
-            )
-            if len(list(stalled)) < _MAX_STALLED_COUNT:
+            if self._count_stalled_bodies(ticket.sender) < _MAX_STALLED_COUNT:
                 self._grant_ticket(ticket, lane, now)
             else:  # It would send all of them at once when it resumes.
                 self._expire_ticket(ticket, lane, now)

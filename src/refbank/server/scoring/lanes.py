@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import math
+from collections import deque
 
 from refbank.server.scoring.link_window import TARGET_SECONDS, LinkWindow, RateMeter
 from refbank.server.scoring.tickets import Demands, Sender, Ticket, TicketQueue
@@ -11,6 +12,9 @@ _IDLE_SECONDS, _STALL_SECONDS, _FULL_STALL_SECONDS = 0.06, 0.25, 1.0  # without 
 SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bottleneck
 MIN_LIVE_SHARE = 0.5  # of the link, for which the live window is always large enough
 _MAX_SLOW_SHARE = 1 / 3  # of a saturated link, which slow senders may take from the others
+_UNHINDERED_SHARE = 0.7  # of a sender's best rate
+_MIN_UNHINDERED_COUNT, _MAX_UNHINDERED_COUNT = 2, 4
+_FAST_BODY_SECONDS = 5.0  # for which two fast bodies show that the link has room
 _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
 _CONTENTION_SECONDS = 1.0  # after a refusal for the link's sake
 _SHEDDING_SECONDS = 2.0  # after the last refusal
@@ -92,6 +96,7 @@ class Lanes:
         self.live = Lane(LinkWindow(self.meter, min_share=MIN_LIVE_SHARE))
         self.slow = Lane(LinkWindow(self.meter, claimed_share=_MAX_SLOW_SHARE))
         self.background = Lane(LinkWindow(None))  # To the others, it is like a download.
+        self._fast_bodies = deque(2 * [(-math.inf, 0.0)], 2)  # their ends and rates
         self.all_lanes = self.live, self.slow, self.background
         self.by_ticket: dict[Ticket, Lane] = {}  # of those that wait or are in transit
 
@@ -128,7 +133,57 @@ class Lanes:
         ticket.was_sender_slow = (
             ticket.sender.is_slow and ticket.sender.rate < self.meter.get_rate()
         )
+        ticket.is_alone = ticket.sender.transfer_count == 0
+        ticket.sender.transfer_count += 1
+        ticket.sender.best_rate = max(ticket.sender.best_rate, 1.0)
         self._add_transfer(ticket, lane, now)
+
+    def has_own_bottleneck(self, ticket: Ticket, now: float) -> bool:
+        """Return whether this node's link would not delay it, and its own path is fast enough.
+
+        A window would then make it wait for the saturated link of other senders.
+        """
+        sender, link_rate = ticket.sender, self.meter.get_rate()
+        is_unhindered = sender.unhindered_count >= _MIN_UNHINDERED_COUNT
+        has_room = all(
+            now < ended_at + _FAST_BODY_SECONDS and rate > SLOW_RATIO * link_rate
+            for ended_at, rate in self._fast_bodies
+        )
+        has_room &= sender.rate < math.inf or not sender.best_rate  # One body may go unmeasured.
+        if not (is_unhindered or has_room):
+            return False
+        own_bytes, delayed_count, punctual_count = ticket.byte_count, 0, 0
+        for other in *self.live.transfers, *self.slow.transfers:
+            if other.sender is sender:
+                own_bytes += other.byte_count - other.received_bytes
+            if now < other.started_at + TARGET_SECONDS or other.sender.rate == math.inf:
+                continue
+            # The evidence is outdated if the bodies of such senders have become slow.
+            rate = other.estimate_rate(0.0, now) * other.sender.transfer_count
+            if other.sender.rate > SLOW_RATIO * max(link_rate, rate):
+                has_room = False
+            if other.sender.unhindered_count >= _MIN_UNHINDERED_COUNT:
+                is_delayed = 2 * rate < other.sender.best_rate
+                delayed_count += is_delayed
+                punctual_count += not is_delayed
+        is_unhindered &= delayed_count <= punctual_count + 1
+        rate = sender.best_rate if is_unhindered else sender.rate
+        return (is_unhindered or has_room) and own_bytes < rate * ticket.get_timeout(now) / 2
+
+    def _record_rate(self, ticket: Ticket, rate: float, now: float) -> None:
+        sender, link_rate = ticket.sender, self.meter.get_rate()
+        if rate > SLOW_RATIO * link_rate:
+            self._fast_bodies.append((now, rate))
+        # On a full link, a newcomer's best rate is only its share.
+        is_calm = not (self.live.is_contended(now) or self.slow.is_contended(now))
+        if ticket.is_alone and sender.transfer_count == 0:
+            if rate < _UNHINDERED_SHARE * sender.best_rate:
+                sender.unhindered_count //= 2
+            elif is_calm and sender.best_rate > 1 and rate < _UNHINDERED_SHARE * link_rate:
+                sender.unhindered_count = min(sender.unhindered_count + 1, _MAX_UNHINDERED_COUNT)
+        elif rate * (sender.transfer_count + 2) < sender.best_rate / 2:
+            sender.unhindered_count //= 2
+        sender.best_rate = max(sender.best_rate, rate)
 
     def _mark_slow(self, ticket: Ticket, now: float) -> None:
         ticket.sender.is_slow, ticket.sender.measured_at = True, now
@@ -176,6 +231,7 @@ class Lanes:
         # One slow body, as after a lost packet, does not make a fast sender slow.
         sender.rate = rate if sender.rate == math.inf else max(rate, sender.rate / SLOW_RATIO)
         sender.measured_at = now
+        self._record_rate(ticket, rate, now)
         window, link_rate = self.live.window, self.meter.get_rate()
         transfers = *self.live.transfers, *self.slow.transfers
         fair_rate = link_rate / (len(transfers) + 1) if ticket.sender.is_slow else 0.0
@@ -196,6 +252,7 @@ class Lanes:
     def finish_transfer(self, ticket: Ticket, is_complete: bool, now: float) -> None:
         new_bytes = ticket.byte_count - ticket.received_bytes if is_complete else 0
         ticket.received_bytes += new_bytes
+        ticket.sender.transfer_count -= 1
         lane = self._remove_transfer(ticket, new_bytes, now)
         self.poll_transfers(POLL_SECONDS, now)
         if ticket.has_stalled:  # A pause says nothing about its next body.

@@ -17,7 +17,7 @@ _MEASUREMENT_SECONDS = 3.0
 # A part type or a credential is minor beside one with this many times its tickets, and this many.
 _MINOR_RATIO, _MIN_MAJOR_COUNT = 4.0, 20.0
 _PART_BYTES = 800 * 1024  # A larger body counts as several.
-_LATE_SHARE = 0.7  # of the time from its announcement to its deadline
+_LATE_SHARE = 0.6  # of the time from its announcement to its deadline
 _ABANDONED_SECONDS = 1.5  # A hedge ends a transfer earlier.
 
 
@@ -28,9 +28,12 @@ class Sender:
     round_trip_seconds: float = math.inf  # the least one seen
     rate: float = math.inf  # of its last bodies, in bytes per second
     is_slow: bool = False  # A body is stalled, or a far faster one has overtaken its last.
-    timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS  # of its last request that named one
+    timeout_seconds: float = 2.0  # of its last request that named one
     keepalive_at: float = 0.0  # of the next one
     measured_at: float = 0.0  # when a body last showed those two
+    best_rate: float = 0.0  # 1 once it has begun a body
+    unhindered_count: int = 0  # of its recent bodies; they had about `best_rate` beside others
+    transfer_count: int = 0
     credit_count: int = 0
     waiting_count: int = 0  # of its tickets
 
@@ -68,7 +71,8 @@ class Ticket:
     progressed_at: float = math.inf
     progressed_bytes: int = 0  # `received_bytes` at that time
     is_stalled: bool = False
-    is_unsolicited: bool = False  # It has neither a grant nor a credit.
+    is_unsolicited: bool = False  # It has no credit, and has not waited for room in the window.
+    is_alone: bool = True  # among its sender's bodies
     has_stalled: bool = False
     was_sender_slow: bool = False  # at its start
     is_minor: bool = False  # see Demands

@@ -14,6 +14,10 @@ drafts count on. It then repeats the write. A confirmation is now recorded befor
 node's own draft, so that no deletion falls between the two. Deleting by the lease would be wrong: a merger that has lost it
 can still commit.
 
-**Cost.** A live merger's next round may send such blobs again. The drafts of a merger of 0.6.0 have no revision, and stay.
+The same tester read the first fix, and found two ways in which it could delete a copy that a majority counts. A draft could
+commit between the listing and that read, which now checks the head too. And a restart loses the confirmations, so a process
+rewrites the pending key once before it deletes a blob without one. That fails every earlier draft's commit.
 
-**Test.** `test_a_full_node_deletes_only_the_drafts_that_cannot_commit`, in `tests/server/test_disk_account.py`.
+**Cost.** That rewrite costs a running merge one more round. A live merger's next round may send such blobs again. The drafts of a merger of 0.6.0 have no revision, and stay.
+
+**Tests.** `test_a_full_node_deletes_only_the_drafts_that_cannot_commit` and the two after it, in `tests/server/test_disk_account.py`.

@@ -283,3 +283,29 @@ async def test_a_full_node_deletes_only_the_drafts_that_cannot_commit(nodes, is_
         kept.add(await store_draft(6, "1", nodes[1].blobs, is_prefetch=is_prefetch))
     assert kept <= set(node.blobs.list_digests())
     assert outdated.isdisjoint(node.blobs.list_digests()) != is_prefetch
+
+
+async def test_a_draft_that_commits_during_a_collection_is_kept(nodes):
+    archive, delete_unreferenced = nodes[0].archive, nodes[0].archive.collector.delete_unreferenced
+    await nodes[0].submit_rows(1)
+    base = write_segment(nodes[0].blobs, DELTA_KIND, added=np.arange(1))  # stands for its draft's
+
+    async def commit_meanwhile(*arguments):
+        await delete_unreferenced(*arguments)
+        await nodes[1].publish_version()
+        await nodes[1].submit_rows(2)
+
+    archive.collector.delete_unreferenced = commit_meanwhile
+    await archive.collect_garbage(deletes_drafts=True)
+    assert base in nodes[0].blobs
+
+
+async def test_a_restarted_node_fails_a_drafts_commit_before_it_deletes_it(nodes):
+    await nodes[0].submit_rows(1)
+    revisions = [(await nodes[0].read_record(keys.PENDING + "p")).revision]
+    for _ in range(2):
+        base = write_segment(nodes[0].blobs, DELTA_KIND, added=np.arange(1))
+        await nodes[0].archive.collect_garbage(deletes_drafts=True)
+        assert base not in nodes[0].blobs
+        revisions.append((await nodes[0].read_record(keys.PENDING + "p")).revision)
+    assert revisions[0] < revisions[1] == revisions[2]

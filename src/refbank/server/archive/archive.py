@@ -112,6 +112,7 @@ class Archive:
         self._catch_up_failure: tuple[Head | None, str] = None, ""  # the last one, with its message
         self._deletion_lock = asyncio.Lock()
         self._discard_count = 0
+        self._has_fenced_drafts = False  # No draft that an earlier process has stored can commit.
         self._repaired_version = 0
         self._repaired_record_blobs: set[str] = set()
         self._full_repair_due_at = 0.0
@@ -687,7 +688,21 @@ class Archive:
         unreferenced = set(decode_digests(candidates[:MAX_TRACKED_BLOB_COUNT])) - referenced
         await self.collector.delete_unreferenced(unreferenced, head.version if head else 0, version)
         if deletes_drafts:
-            result = await self.coordinator.transact(reads=list_tail_revision_keys(self.name))
+            await self._delete_drafts(unreferenced, head)
+
+    async def _delete_drafts(self, unreferenced: set[str], head: Head | None) -> None:
+        """No version up to `head` needs any of `unreferenced`."""
+        pending_key = keys.PENDING + self.name
+        reads = [keys.HEADS + self.name, *list_tail_revision_keys(self.name)]
+        result = await self.coordinator.transact(reads=reads)
+        # A restart loses the confirmations. A change of this key fails those drafts' commits.
+        if not self._has_fenced_drafts and not self.collector.has_confirmations(unreferenced):
+            if revision := result.get_revision(pending_key):
+                result = await self.coordinator.transact(
+                    conditions={pending_key: revision}, puts={pending_key: b"1"}, reads=reads
+                )
+            self._has_fenced_drafts = True
+        if decode_head(result.records, self.name) == head:  # Otherwise a draft has committed.
             revision = get_tail_revision(result, self.name)
             await self.collector.delete_draft_blobs(unreferenced, revision)
 

@@ -77,6 +77,9 @@ class GarbageCollector:
             for digest in filter(self._head_versions.__contains__, digests):
                 revisions[digest] = max(revision, revisions.get(digest, 0))
 
+    def has_confirmations(self, digests: Iterable[str]) -> bool:
+        return all(digest in self._confirmed or digest in self._own_confirmed for digest in digests)
+
     def forget_own_draft(self) -> None:
         """This node's merge has ended without a commit."""
         self._own_confirmed = {}

@@ -15,7 +15,7 @@ LARGE_BANK_DIRECTORY ?= $(BENCHMARK_DIRECTORY)/large
 FEATURES_DIRECTORY ?= $(BENCHMARK_DIRECTORY)/tiles
 endif
 
-SCORING_BENCHMARKS := $(addprefix benchmark-,rate search node faults station interfaces)
+SCORING_BENCHMARKS := $(addprefix benchmark-,rate search node faults overload station interfaces)
 SCALE_BENCHMARKS := $(addprefix benchmark-,part-types uploads merges syncs)
 .PHONY: benchmark benchmark-scale benchmark-quality $(SCORING_BENCHMARKS) $(SCALE_BENCHMARKS)
 
@@ -62,6 +62,10 @@ benchmark-node: install free-threaded-kernels $(REAL_BANK)
 benchmark-faults: install $(REAL_BANK)
 	$(RATE) $(BANK_DIRECTORY:%=--bank-directory %) --node-count 3 --faults pause kill compaction
 	-$(BENCHMARK).scoring.fairness --tls --node-count 1 --period-seconds 4 --round-count 3
+
+# It needs root, for the links' namespaces and rates.
+benchmark-overload: install
+	$(BENCHMARK).scoring.overload loads=0.5/1.5/3/10/0.5
 
 benchmark-station: install $(REAL_BANK)
 	$(BENCHMARK).replicas.station $(BANK_DIRECTORY:%=--features-directory %) --full-bank \

@@ -31,6 +31,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 ## Scoring on nodes
 
 - [A hung node behind a load balancer](load-balancers.md)
+- [A part is admitted before its body is sent](part-admission.md)
 - [Sharing scoring time between credentials](fair-scheduling.md)
 - [How a query reaches every shard](fan-out.md)
 - [The fleet's bottleneck as it moved](fleet-bottlenecks.md)

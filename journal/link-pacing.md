@@ -74,6 +74,19 @@ whose link is offered twice its rate in parts downloaded at 34 and 38% of it.
   then never drained. It is now a share of the mean.
 - **Bulk transfers were what starved the quorum.** [Most of it was the cluster's own repetitions](bugs/slow-link-stops-publishing.md).
 
+## Results
+
+[The benchmarks](../docs/benchmarks.md#bulk-transfers-beside-live-parts) have the pacer alone. In a cluster, a scoring node with 100
+Mbit/s downloaded 123 MB while parts took 30% of its link. Both releases ran at the same time on three cores of a busy machine, with
+three seeds. The new one also admits parts and downloads in chunks, so the gain is not the pacer's alone. A run has 45 to 115 parts
+during the download, so its p99 is nearly its maximum.
+
+| | Parts' p50, ms | p99 | Scored | Download, s |
+| --- | --- | --- | --- | --- |
+| No download | 61 to 66 | 191 to 305 | All | |
+| 0.6.0 | 194, 443, 112 | 1,318, 1,962, 894 | 100, 73, 100% | 14.8, 14.2, 25.0 |
+| Now | 145, 148, 149 | 567, 367, 439 | All | 14.2, 14.2, 16.2 |
+
 ## What stands in the way
 
 - **A part still takes about twice its time.** BBR gives a part a window for the empty path, so even 4 ms of queue slows it, and it

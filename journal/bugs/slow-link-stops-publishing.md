@@ -28,6 +28,15 @@ A slow disk beside a kill passed narrowly, at 141 and 179 s. A bundle's blobs we
 transaction waited 1.5 s for a confirmation that the slow member never gave in time: 161 s without those. The slow node also took the lease from the faster
 merger, which then could not lock the tail, and needed seven rounds. It now waits 180 s before it joins a late merge: 106 s.
 
+`faults gaps` then exited with 0 for each of the three pairs. The longest publications of three seeds, on busy cores:
+
+| Slow link, killed | Slow disk, slow link | Slow disk, killed |
+| --- | --- | --- |
+| 34, 39, 42 s | 26, 35, 96 s | 82, 92, 126 s |
+
+Single runs of the other slow faults passed: 7 and 8 s alone, 9 and 16 s beside a storm, and 22 s for the disk beside a busy
+node. The link beside a busy node took 71 s on three shared cores, against 32 s for 0.6.0 on a whole machine; that was not examined.
+
 **Cost.**
 
 - While a node's link is slow, new blobs have two copies until its repair fetches them, as when it is down.

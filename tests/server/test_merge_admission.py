@@ -365,6 +365,7 @@ def test_an_idle_node_starts_before_one_with_a_long_merge(busy_index, monkeypatc
     group.add_polled_upload("p1", 80_000, first_seen_at=now - 100, lease_changed_at=now)
     for index, member in enumerate(group.members):
         peers = SimpleNamespace(member=member, list_writable=list, list_preferred=list)
+        peers.has_slow_disk = lambda _: False
         services = SimpleNamespace(
             coordinator=SimpleNamespace(catalog=group.catalog, peers=peers),
             workers=SimpleNamespace(is_full=False),

@@ -45,6 +45,7 @@ Entries describe their time; [the manual](../README.md#documentation) describes 
 - [Replacing a storage node without an administrator](fleet-spares.md)
 - [What a real part costs in a node](node-cost.md)
 - [Where a real part's time goes in a node](time-in-a-node.md)
+- [Why a shared search costs more than separate ones](shared-search.md)
 - [One dispatcher, and readers without the GIL](node-dispatcher.md)
 - [Free-threaded CPython, or several scoring processes](node-interpreter-lock.md)
 - [One table of node health](node-health.md)

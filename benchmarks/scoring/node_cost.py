@@ -29,6 +29,7 @@ from refbank.server.scoring.workers import ScoringWorkers
 from refbank.storage.blobs import BlobStore
 
 CORE_COUNT = len(os.sched_getaffinity(0))
+PAUSE_SECONDS = 0.1
 
 
 def build_shards(rows, shard_count):
@@ -65,6 +66,22 @@ def search_separately(indexes, parts, thread_count):
     return results[0][0], sum(seconds for _, seconds in results)
 
 
+def search_bursts(indexes, parts):
+    """Search one part on each thread after a pause. Virtual cores are slower after idling."""
+
+    def search_part(index):
+        return search_indexes(indexes, parts[index % len(parts)])[0]
+
+    distances, seconds = [], 0.0
+    with ThreadPoolExecutor(CORE_COUNT) as threads:
+        for start in range(0, len(parts) * CORE_COUNT, CORE_COUNT):
+            time.sleep(PAUSE_SECONDS)
+            started_at = time.perf_counter()
+            distances += threads.map(search_part, range(start, start + CORE_COUNT))
+            seconds += time.perf_counter() - started_at
+    return distances[: len(parts)], seconds * CORE_COUNT
+
+
 def search_lines(workers, indexes, parts):
     """Submit a line's parts together, and the next line's once all of them are answered."""
     outcomes, distances, seconds = queue.SimpleQueue(), [], 0.0
@@ -78,7 +95,7 @@ def search_lines(workers, indexes, parts):
             )
             for index, part in enumerate(parts[start : start + LINE_SIZE])
         ]
-        time.sleep(0.02)
+        time.sleep(PAUSE_SECONDS)
         started_at = time.perf_counter()
         for job in jobs:
             workers.submit_job(job)
@@ -95,7 +112,8 @@ def measure_cases(index, shards, parts, round_count):
         "One index, one thread": (lambda: search_separately([index], parts, 1), 1),
         "Shards, one thread": (lambda: search_separately(shards, parts, 1), 1),
         "One index, all cores": (lambda: search_separately([index], parts, CORE_COUNT), CORE_COUNT),
-        "Shards, all cores": (lambda: search_separately(shards, parts, CORE_COUNT), CORE_COUNT),
+        "One index, bursts": (lambda: search_bursts([index], parts), CORE_COUNT),
+        "Shards, bursts": (lambda: search_bursts(shards, parts), CORE_COUNT),
         "Shards, workers, lines": (lambda: search_lines(workers, shards, parts), 1),
     }
     expected = search_separately([index], parts, 1)[0]
@@ -112,7 +130,7 @@ def measure_cases(index, shards, parts, round_count):
     print(f"| ms a part, {CORE_COUNT} cores | CPU | Elapsed x threads |\n| --- | --- | --- |")
     for name, case_times in zip(cases, times, strict=True):
         print(f"| {name} |", *(", ".join(f"{t:.1f}" for t in row) + " |" for row in case_times))
-    print(f"RESULT cpu_ratio={np.median(times[4, 0] / times[2, 0]):.3f}")
+    print(f"RESULT cpu_ratio={np.median(times[5, 0] / times[3, 0]):.3f}")
 
 
 def main():

@@ -20,10 +20,10 @@ entry's changes, the nodes refused nothing, so nothing was noticed, and 2 to 3% 
 
 | Share scored in each 5 s, % | 0 | 5 | 10 | 15 | Until 120 s |
 | --- | --- | --- | --- | --- | --- |
-| 0.6.0, one run | 13 | 0 | 1 | 0 | 0 to 3 |
-| b6e122a3, three seeds; the two old links carry 33 | 37; 38; 33 | 32; 31; 30 | 34; 35; 37 | 99; 100; 100 | 100 |
+| 0.6.0, three runs | 13; 16; 11 | 0; 1; 2 | 1; 2; 1 | 0; 2; 1 | 0 to 5 |
+| Now, five seeds; the two old links carry 33 | 33 to 38 | 28 to 33 | 29 to 37 | 97 to 100 | 100 |
 
-I ran 0.6.0 once, not alternately. Up to 200 answers of each run were checked against a float64 scan. The limit is the
+The releases ran in turn, except that the first three new runs were consecutive. Up to 200 answers of each run were checked against a float64 scan. The limit is the
 11 s of one copy. Of the other 4 s, one goes to the first refusal, and one to the rule that a surge must last.
 
 | Other cases, one run each | Result |
@@ -37,6 +37,7 @@ I ran 0.6.0 once, not alternately. Up to 200 answers of each run were checked ag
 | One voter and four scoring nodes run 0.6.0 | Full service after 32 s. With all voters on 0.6.0, 45 s or more, since no chunks are passed on |
 | All clients share a link that carries half of their parts; 20 nodes | 9 and 11 replicas in two runs, and no more in 60 s. They do not help: 12 to 47% were scored, of a possible 48 |
 | 23 of 24 clients share one station's credential | 6 replicas instead of 12, and no more in 40 s |
+| The parts stop | The 12 replicas became 2 again after 10 to 10.5 minutes |
 
 ## Options
 
@@ -97,7 +98,8 @@ parts in five runs at different commits, and 2 to 13 in five. Where I sampled it
 the copy. With four banks of 2.4 parts/s
 whose two replicas are both on the saturated nodes, they lost 81 of 697. Such banks now get another replica after 3.4 to 5.2 s, and
 lost 1, 2, 13, 25, 75 and 120 of 418 or 523 in six runs. In the four that were traced, nearly all losses came before that
-replica, so only a node's admission can prevent them. I did not establish why the last two were worse.
+replica, so only a node's admission can prevent them. I did not establish why the last two were worse. Once refusals fell on the
+busiest part type, two more runs lost 1 and 7, and one without such banks lost none.
 
 **The busy bank's own excess is refused for one copy's time.** Keeping busy banks on other nodes' disks would end that, but
 nothing tells which idle bank will be next.

@@ -330,3 +330,14 @@ def test_invalid_anchors_and_unequal_scales_are_refused(bank):
     ):
         with pytest.raises(InvalidInputError, match=f"invalid {name}"):
             ExactIndex.from_arrays(arrays | {name: array})
+
+
+def test_only_patches_of_later_shards_are_projected_for_their_seeds(search_by_brute_force):
+    rng = np.random.default_rng(5)
+    rows, patches = sample_features(rng, 36_000), sample_features(rng, 200)
+    rows = rows[np.argsort(rows[:, 0])]
+    shards = [build_with_anchors(half, 160, 3.0) for half in np.split(rows, 2)]
+    collect_counters()
+    distances, _ = search_indexes(shards, patches)
+    assert 2 * len(patches) < collect_counters()["projections"] < 2.75 * len(patches)
+    assert_array_equal(distances, search_by_brute_force(rows, np.arange(len(rows)), patches)[0])

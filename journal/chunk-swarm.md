@@ -79,6 +79,34 @@ A base of 500,000 rows takes 1.0 to 1.7 s to open. Bases now arrive in the same 
 opened during the next download. With two bases of 66 MB, fetching both at once was no faster: 17.5 against 17.3 to
 19.0 s.
 
+## From the acknowledgement to all replicas
+
+These include the overlap of a version's steps and the pacer. Each figure is a run with its own seed.
+Release 0.6.0 took 77 s with 12 replicas, in one run that did not alternate with these.
+
+| Replicas, link, rows | Seconds | Of which the downloads | One copy |
+| --- | --- | --- | --- |
+| 12, 100 Mbit/s, 100,000 | 20, 21, 23 | 12, 13, 13 | 11 |
+| 48, 100 Mbit/s, 100,000 | 27, 29 | 17, 17 | 11 |
+| 7, 20 Mbit/s, 40,000 | 32 | 23 | 21 |
+| 7, 1 Gbit/s, 100,000 | 10 | 3 | 1 |
+
+| One upload until published, s | 0.6.0 | Now |
+| --- | --- | --- |
+| 100 rows, 12 replicas, 100 Mbit/s | 0.40 to 0.43 | 0.43 to 0.51 |
+| 1,000 rows, 12 replicas, no limit | 0.51 to 0.68 | 0.53 to 0.63 |
+| 1,000 rows, 12 replicas, 100 Mbit/s | 0.84 to 1.06 | **1.00 to 1.78** |
+| 1,000 rows, 44 replicas, 100 Mbit/s | 1.75, 1.92 | **2.47, 2.62**; without the pacer, 1.81 to 2.06 |
+| 8,000 rows, 44 replicas, 100 Mbit/s | 67.9, 7.8 | 8.6, 3.1 |
+
+Deltas of 1,000 rows are read whole, so their loss is the pacer's, on 15 short transfers from each storage node.
+Chunks for deltas of 2 MB cost 0.3 s on a fast link, so the limit for a whole response is now 32 MiB for all
+replicas together, and 0.5 to 4 MiB for each.
+
+At full size, on machines that were 83% busy before any download, 1020 bases of about 1.2 GB took a median of
+11 s, and at most 111 s; the slowest ran at 11 MB/s. A suddenly busy bank's new replicas took 55 to 65 s there,
+because the threads waited for cores. That is the price of their niceness, and well within the 15 minutes.
+
 ## What failed
 
 - **Every receiver on every storage node** made 96 connections for each. Under a foreign load on the same cores,

@@ -83,6 +83,10 @@ now stay, unless they hold a tenth of a node's bytes, and the load's arrival tak
   but its slow steps had hidden it. The least share now follows the pool's mean. Replaying that run's demands through the planner
   gives 37 replicas in the steady state instead of 54, 47 after the overload instead of 74, and at most 3 banks on a node instead of 5.
   The busiest node is then at 1.4 times the mean instead of 1.15.
+- **Capping that least share at 25%.** At full size, twice the load raised the mean from 55 to 94%. Replicas were added again,
+  goodput fell from 14,000 to 9,600 parts/s, and rows went to the disks. A replay of those demands gave 104 loads, and 51 of 96 nodes
+  above their budgets. Without the cap, and with no moves above a mean of 60%, it gives none. That was not rerun at full size. The
+  price is an uneven load until the record decays, and fewer replicas for a bank that becomes busy in those 10 minutes.
 - **Judging one replica at a time.** Moves had left a bank alone on 4 nodes at 82%, and a fifth would have been at 90%, so it got
   none, although 12 would be at 57%. A candidate is now judged by the bank's final share.
 - **Placing a new cluster's configured replicas by their whole load** left a bank alone on two nodes, which one failure doubles.

@@ -178,12 +178,13 @@ def create_busy_pool(seed, core_counts):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_overload_of_the_whole_pool_adds_no_replicas(seed):
+@pytest.mark.parametrize("factor", [1.5, 3])
+def test_overload_of_the_whole_pool_adds_no_replicas(seed, factor):
     hosts, core_counts = create_hosts(16, 11 * GIB), [7.6, 4.7, 2.2, 2.4, 2.0, 1.6, 0]
     plan, _ = converge_plan(hosts, create_busy_pool(seed, [0] * 7), {})
     plan, _ = converge_plan(hosts, create_busy_pool(seed, core_counts), plan)
     assert len(list_replicas(plan)) <= 2.5 * len(hosts)
-    demands = create_busy_pool(seed, [1.5 * count for count in core_counts])
+    demands = create_busy_pool(seed, [factor * count for count in core_counts])
     assert len(list_replicas(converge_plan(hosts, demands, plan)[0])) <= len(list_replicas(plan))
 
 

@@ -13,6 +13,7 @@ from refbank.server.scoring.plan_inputs import GIL_SECONDS_PER_PART, Demand, Hos
 MAX_UTILIZATION = 0.125
 MIN_UTILIZATION = 0.08  # a part type that takes less of a busy node is not worth another replica
 SATURATED_UTILIZATION = 2 * MAX_UTILIZATION  # A full link counts as this.
+_FULL_UTILIZATION = 0.6  # TLS and networking take the rest of the cores.
 _UNBALANCED_RATIO, _SATURATED_RATIO = 1.15, 2.0  # of a node's utilization to the pool's mean
 
 
@@ -35,8 +36,9 @@ class NodeLoads:
         )
         self.is_upgraded = all(host.is_upgraded for host in hosts.values())
         # In a pool that is busy everywhere, a replica adds no capacity. It only spreads the load,
-        # for which larger shares suffice. The bounds protect other banks from one excessive demand.
-        self.min_added_share = min(max(MIN_UTILIZATION, mean / 2), SATURATED_UTILIZATION)
+        # for which larger shares suffice. One excessive demand must not take other banks' replicas.
+        self.min_added_share = max(MIN_UTILIZATION, mean / 2, mean - _FULL_UTILIZATION / 2)
+        self.is_overloaded = mean > _FULL_UTILIZATION
         self.min_kept_share = MIN_UTILIZATION
         if self.is_upgraded:
             self.min_kept_share = min(max(MIN_UTILIZATION, mean / 2.5), 2 * MIN_UTILIZATION)

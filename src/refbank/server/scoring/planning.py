@@ -302,6 +302,7 @@ class _Planner:
         busy_bytes = demand.bank_bytes if demand.bank_bytes <= memory_bytes else demand.shard_bytes
         if self._compute_fill(member, busy_bytes) <= 1:
             return True
+        share = 0.0 if self._loads.is_overloaded else share  # Rows on a disk would cost capacity.
         limit = max(share, MIN_UTILIZATION) / _DISPLACEMENT_RATIO
         for other in self._busy_demands:
             shards = self.plan[other.name].get(member, ())
@@ -452,7 +453,7 @@ class _Planner:
         """Move busy banks off the nodes whose utilization is well above the mean."""
         utilizations, max_fill = self._compute_utilizations(), self._get_max_load_fill()
         sources = [m for m in self._hosts if utilizations[m] > self._loads.balanced_utilization]
-        if not sources:
+        if not sources or self._loads.is_overloaded:
             return
         pending = self._list_pending_loads()
         # A node takes part in one move at a time, so that the source stays the busiest holder.

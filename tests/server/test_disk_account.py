@@ -266,6 +266,7 @@ async def test_a_full_node_deletes_only_the_drafts_that_cannot_commit(nodes, is_
         return digest
 
     await node.submit_rows(1)
+    await archive.collect_garbage(deletes_drafts=True)  # A process's first one fails all drafts.
     outdated = {await store_draft(1, "1"), await store_draft(2, "0"), await store_draft(3, "1")}
     kept = {await store_draft(4, "1", tail_revision=None)}  # from release 0.6.0
     await node.submit_rows(2)
@@ -309,3 +310,52 @@ async def test_a_restarted_node_fails_a_drafts_commit_before_it_deletes_it(nodes
         assert base not in nodes[0].blobs
         revisions.append((await nodes[0].read_record(keys.PENDING + "p")).revision)
     assert revisions[0] < revisions[1] == revisions[2]
+
+
+async def confirm_draft(node, digest, revision_offset=0):
+    result = await node.coordinator.transact(reads=list_tail_revision_keys("p"))
+    revision = get_tail_revision(result, "p") + revision_offset
+    await node.archive.store_blobs(
+        StoreRequest(digests=[digest], source_id="1", head_version=0, tail_revision=revision)
+    )
+
+
+@pytest.mark.parametrize("collects_again", [False, True])
+async def test_a_draft_that_commits_after_the_revision_was_read_is_kept(nodes, collects_again):
+    node, archive = nodes[0], nodes[0].archive
+    await node.submit_rows(1)
+    await archive.collect_garbage(deletes_drafts=True)  # A process's first one fails all drafts.
+    base = write_segment(node.blobs, DELTA_KIND, added=np.arange(1))
+    await confirm_draft(node, base)
+    delete_draft_blobs = archive.collector.delete_draft_blobs
+    list_retained_blobs = archive._list_retained_blobs
+
+    async def list_with_base():  # Version 1 references `base`.
+        return await list_retained_blobs() | {base}
+
+    async def commit_meanwhile(*arguments):  # The metadata store's reply is delayed.
+        await nodes[1].publish_version()
+        archive._list_retained_blobs = list_with_base
+        await archive.read_head()
+        if collects_again:
+            await archive.collect_garbage()
+        assert base in node.blobs, "the periodic collection deleted it"
+        await delete_draft_blobs(*arguments)
+
+    archive.collector.delete_draft_blobs = commit_meanwhile
+    await archive.collect_garbage(deletes_drafts=True)
+    assert base in node.blobs
+
+
+@pytest.mark.parametrize("has_stale_request", [False, True])
+async def test_a_stale_confirmation_does_not_replace_one_that_a_restart_has_lost(
+    nodes, has_stale_request
+):
+    node = nodes[0]
+    await node.submit_rows(1)
+    base = write_segment(node.blobs, DELTA_KIND, added=np.arange(1))  # confirmed before the restart
+    revision = (await node.read_record(keys.PENDING + "p")).revision
+    if has_stale_request:
+        await confirm_draft(node, base, -1)
+    await node.archive.collect_garbage(deletes_drafts=True)
+    assert base in node.blobs or (await node.read_record(keys.PENDING + "p")).revision > revision

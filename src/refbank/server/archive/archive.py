@@ -696,7 +696,7 @@ class Archive:
         reads = [keys.HEADS + self.name, *list_tail_revision_keys(self.name)]
         result = await self.coordinator.transact(reads=reads)
         # A restart loses the confirmations. A change of this key fails those drafts' commits.
-        if not self._has_fenced_drafts and not self.collector.has_confirmations(unreferenced):
+        if not self._has_fenced_drafts:
             if revision := result.get_revision(pending_key):
                 result = await self.coordinator.transact(
                     conditions={pending_key: revision}, puts={pending_key: b"1"}, reads=reads
@@ -704,7 +704,9 @@ class Archive:
             self._has_fenced_drafts = True
         if decode_head(result.records, self.name) == head:  # Otherwise a draft has committed.
             revision = get_tail_revision(result, self.name)
-            await self.collector.delete_draft_blobs(unreferenced, revision)
+            await self.collector.delete_draft_blobs(
+                unreferenced, head.version if head else 0, revision
+            )
 
     async def confirm_missing_blobs(
         self, members: list[Member], digests: list[str], *, include_unreadable: bool = True

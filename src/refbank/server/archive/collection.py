@@ -39,6 +39,7 @@ class GarbageCollector:
         self._confirmed: dict[str, float] = {}
         self._own_confirmed: dict[str, float] = {}
         self._startup_version: int | None = None  # bounds H for writes before this process
+        self._pruned_version = 0  # Confirmations at earlier heads are forgotten.
         self._due_at = self._listing_seconds = 0.0
         self.is_suspended: Callable[[], bool] = lambda: False
 
@@ -77,9 +78,6 @@ class GarbageCollector:
             for digest in filter(self._head_versions.__contains__, digests):
                 revisions[digest] = max(revision, revisions.get(digest, 0))
 
-    def has_confirmations(self, digests: Iterable[str]) -> bool:
-        return all(digest in self._confirmed or digest in self._own_confirmed for digest in digests)
-
     def forget_own_draft(self) -> None:
         """This node's merge has ended without a commit."""
         self._own_confirmed = {}
@@ -90,10 +88,14 @@ class GarbageCollector:
             if kind in _DRAFT_KINDS:
                 self._blobs.delete(digest)
 
-    async def delete_draft_blobs(self, unreferenced: set[str], tail_revision: int) -> None:
-        """A stored draft stays if it can still commit. `tail_revision` is from a quorum."""
+    async def delete_draft_blobs(
+        self, unreferenced: set[str], head_version: int, tail_revision: int
+    ) -> None:
+        """A stored draft stays if it can still commit. Both numbers are from one quorum read."""
         for digest in unreferenced if not self.is_suspended() else ():
             async with self._lock:
+                if self._pruned_version > head_version:  # A draft has committed since that read.
+                    return
                 revision = max(self._confirmed.get(digest, -1), self._own_confirmed.get(digest, -1))
                 if revision < tail_revision:
                     await asyncio.to_thread(self._delete_draft_blob, digest)
@@ -118,6 +120,7 @@ class GarbageCollector:
                 for digest, version in self._head_versions.items()
                 if version >= indexed_version or self._startup_version >= indexed_version
             }
+            self._pruned_version = max(self._pruned_version, indexed_version)
             for revisions in self._confirmed, self._own_confirmed:
                 for digest in revisions.keys() - self._head_versions.keys():
                     del revisions[digest]

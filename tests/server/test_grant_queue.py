@@ -207,6 +207,16 @@ def test_plant_far_beyond_its_uplink_still_gets_parts_scored():
     assert plant.outcomes["scored"] > 0.5 * 30 * 1.5
 
 
+@pytest.mark.xfail(strict=True, reason="A new sender's first bodies must show its bottleneck.")
+def test_line_that_starts_beside_a_saturated_plant_loses_no_part():
+    link = SimulatedLink(1500)
+    plant = Flow(36, 18, 15 * PART_BYTES, timeout_seconds=10, has_shared_link=True)
+    flows = [Flow(2, 1, n * PART_BYTES, timeout_seconds=10) for n in (3, 4, 7)]
+    link.run_flows(10, plant)
+    link.run_flows(20, plant, *flows)
+    assert sum(map(count_losses, flows)) == 0
+
+
 def test_several_quiet_part_types_lose_no_part_beside_a_flood():
     link, flows = SimulatedLink(15), [Flow(1.2, 1, part_type=name) for name in "abcd"]
     link.run_flows(30, *flows, Flow(45))

@@ -359,7 +359,7 @@ class RemoteScorer:
                 now, health = time.monotonic(), self._connection.health
                 is_timeout = now >= started_at + timeout_seconds - _TIMER_ERROR_SECONDS
                 if priority == "live" and is_timeout and health.has_keepalive_since(started_at):
-                    self._throttle.record_refusal(now, is_costly=True)
+                    self._throttle.record_refusal(now)
                 raise
         if priority == "live":
             self._throttle.record_answer(time.monotonic())

@@ -13,6 +13,7 @@ SLOW_RATIO = 4.0  # between the rates of two bodies that do not share their bott
 MIN_LIVE_SHARE = 0.5  # of the link, for which the live window is always large enough
 _MAX_SLOW_SHARE = 1 / 3  # of a saturated link, which slow senders may take from the others
 _UNHINDERED_SHARE = 0.7  # of a sender's best rate
+_CONSTANT_RATE_SHARE = 0.02  # by which the rate of a sender's own link varies
 _MIN_UNHINDERED_COUNT, _MAX_UNHINDERED_COUNT = 2, 4
 _FAST_BODY_SECONDS = 5.0  # for which two fast bodies show that the link has room
 _MIN_RATED_BYTES = 2**16  # A smaller body's time says nothing about its sender's rate.
@@ -174,8 +175,11 @@ class Lanes:
         sender, link_rate = ticket.sender, self.meter.get_rate()
         if rate > SLOW_RATIO * link_rate:
             self._fast_bodies.append((now, rate))
-        # On a full link, a newcomer's best rate is only its share.
+        # On a full link, a newcomer's best rate is only its share. But that varies, and is common.
         is_calm = not (self.live.is_contended(now) or self.slow.is_contended(now))
+        if not is_calm and abs(rate - sender.best_rate) < _CONSTANT_RATE_SHARE * rate:
+            rates = [other.estimate_rate(TARGET_SECONDS, now) for other in self.live.transfers]
+            is_calm = 2 * sum(abs(other - rate) < rate / 4 for other in rates) <= len(rates) - 1
         if ticket.is_alone and sender.transfer_count == 0:
             if rate < _UNHINDERED_SHARE * sender.best_rate:
                 sender.unhindered_count //= 2

@@ -57,6 +57,8 @@ workers, and under 4% of the parts are announced. One node of three threads then
 
 ## Results
 
+The outside script gave 103% at each of 1.5, 3 and 10 times in two runs, and 88, 105 and 103% at 20 Mbit/s.
+
 Shares of what the link carries. They span the last few commits, since there was no time to repeat each on the last.
 
 | Case | 1.5 times | 10 times |
@@ -84,6 +86,7 @@ and neither did a quiet part type or a station beside a flood. Only BBR and Reno
 - **Senders that need 40% of their timeout alone** use 67 to 78% of a simulated link that they overload together.
 - **Bodies that the node cannot delay.** A flood of HTTP posts without `Expect` cost a healthy line 19 of 50 parts.
   Counting them as at most half of the window, and stopping a sender whose bodies stall, raised that from none scored.
+  Resetting a refused body after 2 ms instead of 50 gained nothing. The simulated link does not show this loss.
 - **One background call takes a TCP share.** With live parts at 60% of the link and a flood of background calls, 3 to
   31% of the live parts were late. Pacing those bodies as bulk transfers was not tried.
 - **Many paused clients.** 24 flooding clients that stop for 2 s in every 3 cost the others up to 9% of their parts.

@@ -8,9 +8,9 @@ were refused. With small parts, `station_start` showed no refusal on either rele
 **Cause.** The workers queue 0.25 s. A node that refused a fifth of the parts told clients not to retry.
 
 **Fix.** While the workers have no room, a new connection gets no credit. Its part waits at the station, for up to a
-second, and none of the 384 was refused. Each figure is from one run, the second before credits returned to CPU overloads.
+second, and 0 and 2 of the 384 were refused in two runs, the second on the final design. 0.6.0 ran once.
 
-**Cost.** Such a part takes up to 2.3 s instead of being refused.
+**Cost.** Such a part takes up to 2.5 s instead of being refused.
 
 **Test.** `test_parts_wait_for_the_workers_and_are_refused_before_their_timeout`.
 

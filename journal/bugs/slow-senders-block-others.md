@@ -13,6 +13,10 @@ mark, and a refused sender's low rate is forgotten. A part type or credential wi
 
 **Cost.** A plant that is far beyond its own uplink gets nothing scored, as a strict expected failure shows.
 
+**Still open.** Lines that start beside a saturated plant, on a node without fast senders, lost 17 and 44%. Taking a
+constant rate as evidence lowered that to 3 of 180 parts, but let a flood pass the window on a simulated link. The rate
+must now also differ from that of the other bodies: 21 of 180, all in the first 10 s. It has an expected failure too.
+
 **Test.** `test_saturated_uplink_of_one_plant_costs_other_plants_no_part`,
 `test_sender_is_served_again_after_a_pause_beside_slow_senders` and
 `test_several_quiet_part_types_lose_no_part_beside_a_flood`.

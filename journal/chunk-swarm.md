@@ -87,7 +87,7 @@ Release 0.6.0 took 77 s with 12 replicas, in one run that did not alternate with
 | Replicas, link, rows | Seconds | Of which the downloads | One copy |
 | --- | --- | --- | --- |
 | 12, 100 Mbit/s, 100,000 | 20, 21, 23 | 12, 13, 13 | 11 |
-| 48, 100 Mbit/s, 100,000 | 27, 29 | 17, 17 | 11 |
+| 48, 100 Mbit/s, 100,000 | 27, 29, 29 | 17, 17, 18 | 11 |
 | 7, 20 Mbit/s, 40,000 | 32 | 23 | 21 |
 | 7, 1 Gbit/s, 100,000 | 10 | 3 | 1 |
 
@@ -105,7 +105,8 @@ replicas together, and 0.5 to 4 MiB for each.
 
 At full size, on machines that were 83% busy before any download, 1020 bases of about 1.2 GB took a median of
 11 s, and at most 111 s; the slowest ran at 11 MB/s. A suddenly busy bank's new replicas took 55 to 65 s there,
-because the threads waited for cores. That is the price of their niceness, and well within the 15 minutes.
+because the threads waited for cores. That is the price of their niceness. At the slowest rate, a bank of
+2M rows takes 4 minutes, but a first copy of 10M rows would take 20.
 
 ## What failed
 

@@ -18,10 +18,11 @@ The same tester read the first fix, and found two ways in which it could delete 
 commit between the listing and that read, which now checks the head too. And a restart loses the confirmations, so a process
 rewrites the pending key once before its first deletion. That fails every earlier draft's commit.
 
-A second reader then showed two more with unit tests. Another collection could forget a committed draft's confirmation while
+A second reader then showed three more with unit tests. Another collection could forget a committed draft's confirmation while
 the deletion waited, so that now ends once a later version has been indexed. And the rewrite was skipped if every blob had a
-confirmation, although a stale merger's could have replaced a lost one; it is now unconditional.
+confirmation, although a stale merger's could have replaced a lost one; it is now unconditional. Last, a collection trusted a read
+that preceded another collection's rewrite.
 
 **Cost.** That rewrite costs a running merge one more round. A live merger's next round may send such blobs again. The drafts of a merger of 0.6.0 have no revision, and stay.
 
-**Tests.** `test_a_full_node_deletes_only_the_drafts_that_cannot_commit` and the four after it, in `tests/server/test_disk_account.py`.
+**Tests.** `test_a_full_node_deletes_only_the_drafts_that_cannot_commit` and the five after it, in `tests/server/test_disk_account.py`.

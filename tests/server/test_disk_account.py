@@ -359,3 +359,23 @@ async def test_a_stale_confirmation_does_not_replace_one_that_a_restart_has_lost
         await confirm_draft(node, base, -1)
     await node.archive.collect_garbage(deletes_drafts=True)
     assert base in node.blobs or (await node.read_record(keys.PENDING + "p")).revision > revision
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+async def test_a_read_before_another_collections_fence_deletes_nothing(nodes, is_concurrent):
+    node, archive = nodes[0], nodes[0].archive
+    await node.submit_rows(1)
+    base = write_segment(node.blobs, DELTA_KIND, added=np.arange(1))  # confirmed before the restart
+    transact = archive.coordinator.transact
+
+    async def delay_reply(**arguments):
+        archive.coordinator.transact = transact
+        result = await transact(**arguments)
+        await nodes[1].publish_version()
+        if is_concurrent:
+            await archive._delete_drafts({base}, None)
+        return result
+
+    archive.coordinator.transact = delay_reply
+    await archive._delete_drafts({base}, None)
+    assert base in node.blobs

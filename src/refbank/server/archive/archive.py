@@ -694,9 +694,10 @@ class Archive:
         """No version up to `head` needs any of `unreferenced`."""
         pending_key = keys.PENDING + self.name
         reads = [keys.HEADS + self.name, *list_tail_revision_keys(self.name)]
+        is_fenced = self._has_fenced_drafts  # The read must follow the fence.
         result = await self.coordinator.transact(reads=reads)
         # A restart loses the confirmations. A change of this key fails those drafts' commits.
-        if not self._has_fenced_drafts:
+        if not is_fenced:
             if revision := result.get_revision(pending_key):
                 result = await self.coordinator.transact(
                     conditions={pending_key: revision}, puts={pending_key: b"1"}, reads=reads

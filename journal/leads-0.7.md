@@ -42,3 +42,19 @@ Independent testers read these in the code, or saw them once. Nobody has reprodu
 - A station service that starts before its lost part type is created never opens it, and so never presents its copies.
 - `orphans restore` bypasses the wait for copies in a part type without versions.
 - A lasting error in `apply_union` leaves the awaited nodes unset, and the waiver is then refused for all part types.
+
+## Admission, pacing and relaying
+
+[The run at full size](time-at-full-size-0.7.md#what-stands-in-the-way) has the open problems of scale. These are unexamined:
+
+- Paced small deltas are slower: 1,000 rows take 2.5 s instead of 1.8 to 44 replicas at 100 Mbit/s.
+- `faults gaps` with a slow link beside a busy node took 71 s, against 32 s in 0.6.0.
+- The stale drafts of a merger of 0.6.0 carry no tail revision, so they can fill a disk during an upgrade.
+- After three campaigns, single nodes used up to 84 MiB more disk space than their files held.
+- Calls outlasted their timeouts by up to 1.3 s on saturated cores, and a client twice logged a fatal error of uvloop's TLS protocol.
+- A node's anonymous memory rose from 470 to 970 MB in an overload, and then stayed level.
+- Three merge workers ran out of memory in the first run at full size.
+- Not run: a saturated plant behind a gateway or proxy, moves during a spread, lying peers on real nodes, and CUBIC.
+- Tests that became weaker: a join in `test_planning.py` needs only two thirds of its loads on the new node, `test_late_merges.py`
+  bypasses the new takeover condition, `test_link_pacing.py` bounds the 95th percentile of the delay instead of its maximum, and
+  `test_downloader.py` no longer runs real downloads from a slow source or checks their credential.

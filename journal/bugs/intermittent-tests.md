@@ -30,3 +30,9 @@ assertions. The raw HTTP tests accept one kind of 503 for up to 180 s, and check
 a starting node crashed after its commit. Once, an attempt got a receipt, with the failpoint still armed and no
 acknowledgement in any log. By the code, a timeout had cancelled the handler during a transaction that committed, and
 the next attempt was a resend, which is correct. Fourteen repetitions did not show it. The test now sends one upload, and cancels it only after the crash.
+
+## A backlog that was read before its estimate
+
+`test_search_is_charged_to_its_caller_and_stops_without_it[gateway]` failed in one of three full runs, with a backlog of 8 ms.
+Sampled under load, a new search first counts for 2,097,152 s, then for almost nothing for up to 0.15 s, and then for its real 5 s.
+The test took the first value for the running search, and checked during the dip. It now waits for the measured estimate; its assertions are unchanged.

@@ -270,8 +270,9 @@ def test_search_is_charged_to_its_caller_and_stops_without_it(
         options = {"timeout_seconds": 0.2} if ending == "deadline" else {}
         connection.sendall(encode_frame(patches, "noise", **options))
     if ending != "deadline":
-        # Another credential's search would count for at most 0.25 s.
-        while measure_backlog(cluster, connect, token) < 1:
+        # Another credential's search would count for at most 0.25 s. A search of unknown cost
+        # counts for days at first, and then for almost nothing until its estimate is measured.
+        while not 1 <= measure_backlog(cluster, connect, token) < 3600:
             time.sleep(0.01)
         assert admin.score_patches("noise", patches[:10]).version == 1
         assert measure_backlog(cluster, connect, token) > 1

@@ -36,3 +36,4 @@ the next attempt was a resend, which is correct. Fourteen repetitions did not sh
 `test_search_is_charged_to_its_caller_and_stops_without_it[gateway]` failed in one of three full runs, with a backlog of 8 ms.
 Sampled under load, a new search first counts for 2,097,152 s, then for almost nothing for up to 0.15 s, and then for its real 5 s.
 The test took the first value for the running search, and checked during the dip. It now waits for the measured estimate; its assertions are unchanged.
+As a cluster's first case, it could also reach the gateway before that had heard of the replica, so it now waits for a forwarded part.

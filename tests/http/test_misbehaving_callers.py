@@ -21,6 +21,7 @@ from refbank.protocol.limits import (
     MAX_SCORE_PATCH_COUNT,
 )
 from refbank.testing import LocalCluster
+from refbank.testing.waiting import wait_until
 
 MIB = 2**20
 SCORES_PATH = "/v1/part-types/published/scores"
@@ -262,6 +263,16 @@ def test_search_is_charged_to_its_caller_and_stops_without_it(
         psutil.Process(cluster.get_process_id(0)),
     )
     if ending == "gateway":
+
+        def is_forwarding():  # A new gateway refuses parts until it has heard of the replica.
+            body = encode_npy(patches[:1])
+            headers = f"Content-Length: {len(body)}\r\nConnection: close\r\n"
+            request_line = "POST /v1/part-types/noise/scores"
+            probe = send_head(connect(cluster, 1), request_line, cluster.admin_token, headers)
+            probe.sendall(body)
+            return read_until_closed(probe).startswith(b"HTTP/1.1 200")
+
+        wait_until(is_forwarding)
         body, connection = encode_npy(patches), connect(cluster, 1)
         headers = f"Content-Length: {len(body)}\r\n"
         send_head(connection, "POST /v1/part-types/noise/scores", token, headers).sendall(body)
